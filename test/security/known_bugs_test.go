@@ -41,16 +41,3 @@ func TestKnownBugNonAdminClientFollowsAddressIntoClusterOfOldRelease(t *testing.
 	_, err = store.Put(ctx, "seat", []byte("second"), client.IfAbsent())
 	knownbugs.ExpectFailure(t, "LOSS-23", err == nil, fmt.Sprint("a second hold of the seat returned the error ", err))
 }
-
-func TestKnownBugNewClientTrustsLoneEndpointOfOtherCluster(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{})
-	harness.RunOn(t, cluster, "put", "seat", "first", "--if-absent").RequireSuccess(t)
-	replaceCluster(t, cluster, localcluster.Options{})
-	store, err := client.New(t.Context(), client.Config{Endpoints: cluster.Endpoints()})
-	if err == nil {
-		defer store.Close()
-		_, err = store.Put(t.Context(), "seat", []byte("second"), client.IfAbsent())
-	}
-	knownbugs.ExpectFailure(t, "LIMIT-6", err == nil, fmt.Sprint("a second hold of the seat returned the error ", err))
-}

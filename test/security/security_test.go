@@ -70,7 +70,7 @@ func TestCertCommands(t *testing.T) {
 	certs.runCert(t, "create-ca").RequireFailure(t, exitConflict, "--overwrite")
 	certs.runCert(t, "create-client", "bob", "--role", "node").RequireFailure(t, exitUsage, "not node")
 	certs.runCert(t, "create-client", "bob", "--lifetime", "0s").RequireFailure(t, exitUsage, "--lifetime")
-	require.Regexp(t, `node.crt +node +"127.0.0.1" +127.0.0.1 +\d{4}-\d\d-\d\d +valid`,
+	require.Regexp(t, `node.crt +node +"127.0.0.1" +127.0.0.1 +\d{4}-\d\d-\d\d +- +valid`,
 		certs.runCert(t, "list").RequireSuccess(t))
 }
 

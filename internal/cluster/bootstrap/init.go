@@ -14,16 +14,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 )
 
-const (
-	clusterIDLength = 16
-	// Inits that have each reserved some of the other's founders try again after a random delay.
-	maxInitRetryDelay = 500 * time.Millisecond
-)
+// Inits that have each reserved some of the other's founders try again after a random delay.
+const maxInitRetryDelay = 500 * time.Millisecond
 
 // Init founds a cluster on request.Addresses, this node and its join
 // addresses, or completes the founding that an earlier Init left unfinished.
@@ -152,7 +150,7 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 			unfinished = founding
 		}
 	}
-	founding := &formationpb.Founding{ClusterId: strings.ToLower(rand.Text()[:clusterIDLength])}
+	founding := &formationpb.Founding{ClusterId: strings.ToLower(rand.Text()[:ids.ClusterIDLength])}
 	var nodes []*pb.Node
 	var refusal error
 	for _, description := range descriptions {

@@ -8,6 +8,7 @@ package monitor
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -93,7 +94,7 @@ func newHandler(options Options) http.Handler {
 	mux.Handle("GET /livez", healthChecks{})
 	mux.Handle("GET /readyz", newReadinessChecks(options))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		if err := authorizeAdmin(request); err != nil {
+		if err := options.authorizeAdmin(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
@@ -127,15 +128,19 @@ type bufferedResponse struct {
 
 func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
 
-func authorizeAdmin(request *http.Request) error {
+func (o Options) authorizeAdmin(request *http.Request) error {
 	switch {
 	case request.TLS == nil:
 		return checkLoopbackHost(request)
 	case len(request.TLS.VerifiedChains) == 0:
 		return errors.New("this page requires a client certificate with role admin")
-	default:
-		return security.GetIdentity(request.TLS.VerifiedChains[0][0]).Authorize("this page", security.RoleAdmin)
 	}
+	var clusterID string
+	if started, err := o.GetNode(); err == nil {
+		clusterID, _ = started.Identity()
+	}
+	caller := security.GetIdentity(request.TLS.VerifiedChains[0][0])
+	return cmp.Or(caller.Authorize("this page", security.RoleAdmin), caller.CheckCluster(clusterID))
 }
 
 // checkLoopbackHost keeps a plaintext loopback port private. Otherwise a web

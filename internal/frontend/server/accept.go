@@ -174,7 +174,7 @@ func (s *Server) checkHello(protocol rpc.Protocol, identity security.Identity, h
 		if err := s.CheckReady(); err != nil {
 			return err
 		}
-		return s.checkIdentity(rpc.Identity{ClusterID: hello.ClusterId, NodeID: ids.NodeID(hello.ToNodeId)})
+		return s.checkIdentity(identity, rpc.Identity{ClusterID: hello.ClusterId, NodeID: ids.NodeID(hello.ToNodeId)})
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown protocol %q", byte(protocol))
 	}

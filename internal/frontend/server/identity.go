@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc"
@@ -8,12 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/protocol/security"
 )
 
-// checkIdentity refuses a caller that expects another node. The node that it
-// expects is unavailable here, so that code makes it try its next address.
-func (s *Server) checkIdentity(expected rpc.Identity) error {
-	if err := s.options.GetIdentity().CheckExpected(expected); err != nil {
+// checkIdentity refuses a caller that expects another node, or whose certificate names another cluster.
+// The node that it expects is unavailable here, so that code makes it try its next address.
+func (s *Server) checkIdentity(caller security.Identity, expected rpc.Identity) error {
+	self := s.options.GetIdentity()
+	if err := cmp.Or(self.CheckExpected(expected), caller.CheckCluster(self.ClusterID)); err != nil {
 		s.refusals.warn("refused a caller that expects another node", "error", err)
 		return status.Error(codes.Unavailable, err.Error())
 	}
@@ -30,5 +33,5 @@ func (s *Server) exchangeIdentity(ctx context.Context) error {
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	return s.checkIdentity(expected)
+	return s.checkIdentity(getCaller(ctx).identity, expected)
 }

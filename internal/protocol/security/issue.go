@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // The files of a certs directory. A node needs all but CAKeyFile and RevocationFile.
@@ -122,8 +124,15 @@ func CreateClientCert(options IssueOptions, identity Identity) (Files, error) {
 	if identity.Role == RoleNone || identity.Role == RoleNode {
 		return Files{}, fmt.Errorf("a client's role must be read-only, read-write or admin, not %s", identity.Role)
 	}
+	template := newLeafTemplate(identity)
+	if identity.ClusterID != "" {
+		if err := ids.ValidateClusterID(identity.ClusterID); err != nil {
+			return Files{}, err
+		}
+		template.URIs = append(template.URIs, newClusterURI(identity.ClusterID))
+	}
 	files := GetClientFiles(options.Directory, identity.Name)
-	return files, issueLeaf(newLeafTemplate(identity), options, files)
+	return files, issueLeaf(template, options, files)
 }
 
 func newLeafTemplate(identity Identity) *x509.Certificate {

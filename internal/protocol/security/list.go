@@ -19,6 +19,7 @@ type CertificateInfo struct {
 	// Role is a Role's name, or "ca" for an authority.
 	Role      string    `json:"role"`
 	Hosts     []string  `json:"hosts,omitempty"`
+	ClusterID string    `json:"cluster_id,omitempty"`
 	ExpiresAt time.Time `json:"expires_at"`
 	// SerialNumber is hexadecimal.
 	SerialNumber string `json:"serial_number"`
@@ -66,7 +67,7 @@ func describeCertificate(file string, certificate *x509.Certificate) Certificate
 	identity := GetIdentity(certificate)
 	info := CertificateInfo{
 		File: file, Name: identity.Name, Role: identity.Role.String(), Hosts: slices.Clone(certificate.DNSNames),
-		ExpiresAt: certificate.NotAfter, SerialNumber: certificate.SerialNumber.Text(16),
+		ClusterID: identity.ClusterID, ExpiresAt: certificate.NotAfter, SerialNumber: certificate.SerialNumber.Text(16),
 	}
 	if certificate.IsCA {
 		info.Role = "ca"

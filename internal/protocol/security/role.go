@@ -9,9 +9,12 @@
 package security
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 )
 
 // Role is a level of access. Each role includes all lower ones.
@@ -47,6 +50,30 @@ func ParseRole(name string) (Role, error) {
 type Identity struct {
 	Name string
 	Role Role
+	// ClusterID, if set, is the only cluster that may serve the caller.
+	ClusterID string
+}
+
+// A certificate names its cluster in the subject alternative name splitkv://cluster/ID.
+const (
+	clusterURIScheme = "splitkv"
+	clusterURIHost   = "cluster"
+)
+
+func newClusterURI(clusterID string) *url.URL {
+	return &url.URL{Scheme: clusterURIScheme, Host: clusterURIHost, Path: "/" + clusterID}
+}
+
+// decodeClusterID returns "" only if no URI has clusterURIScheme. A malformed URI, or
+// several, yield a string that is no cluster's ID, so every node refuses the certificate.
+func decodeClusterID(uris []*url.URL) string {
+	var clusterIDs []string
+	for _, uri := range uris {
+		if uri.Scheme == clusterURIScheme {
+			clusterIDs = append(clusterIDs, cmp.Or(strings.TrimPrefix(uri.String(), newClusterURI("").String()), uri.String()))
+		}
+	}
+	return strings.Join(clusterIDs, ",")
 }
 
 // InsecureIdentity is every caller of a node that runs without TLS.
@@ -55,7 +82,7 @@ var InsecureIdentity = Identity{Name: "anonymous", Role: RoleNode}
 // GetIdentity reads the identity from a verified certificate. Unless the
 // certificate names exactly one known role, the identity has RoleNone.
 func GetIdentity(certificate *x509.Certificate) Identity {
-	identity := Identity{Name: certificate.Subject.CommonName}
+	identity := Identity{Name: certificate.Subject.CommonName, ClusterID: decodeClusterID(certificate.URIs)}
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
 		identity.Role, _ = ParseRole(units[0])
 	}
@@ -69,4 +96,16 @@ func (i Identity) Authorize(action string, required Role) error {
 		return fmt.Errorf("%s requires role %s, but certificate %q has role %s", action, required, i.Name, i.Role)
 	}
 	return nil
+}
+
+// CheckCluster returns an error unless a node of clusterID may serve the identity. A node of
+// no cluster may not serve one that names a cluster, because it can join another during the call.
+func (i Identity) CheckCluster(clusterID string) error {
+	switch {
+	case i.ClusterID == "" || i.ClusterID == clusterID:
+		return nil
+	case clusterID == "":
+		return fmt.Errorf("certificate %q is for cluster %.64q, but this node belongs to no cluster yet", i.Name, i.ClusterID)
+	}
+	return fmt.Errorf("certificate %q is for cluster %.64q, but this node belongs to cluster %q", i.Name, i.ClusterID, clusterID)
 }

@@ -58,6 +58,7 @@ of the first attempt.`,
 			return options.printResult(command, response, func(output io.Writer) {
 				fmt.Fprintf(output, "Initialized cluster %s. Nodes: %d. Shards: %d.\n",
 					response.ClusterId, len(response.Nodes), response.ShardCount)
+				fmt.Fprintf(output, "  export SPLITKV_CLUSTER_ID=%s\n", response.ClusterId)
 			})
 		}),
 	}

@@ -78,7 +78,8 @@ func runLocalCluster(command *cobra.Command, options *globalOptions, config loca
 			cluster.LogPath(index),
 		})
 	}
-	err = options.printResult(command, map[string]any{"endpoints": cluster.Endpoints(), "nodes": nodes}, func(output io.Writer) {
+	result := map[string]any{"cluster_id": cluster.GetID(), "endpoints": cluster.Endpoints(), "nodes": nodes}
+	err = options.printResult(command, result, func(output io.Writer) {
 		printRow(output, "NODE", "ADDRESS", "HTTP", "LOG")
 		for _, node := range nodes {
 			printRow(output, node.ID, node.Address, node.HTTPAddress, node.LogFile)
@@ -89,6 +90,7 @@ func runLocalCluster(command *cobra.Command, options *globalOptions, config loca
 		}
 		fmt.Fprintf(output, "\nThe cluster is ready. On Ctrl-C it stops, and its data %s.\n", dataRetention)
 		fmt.Fprintf(output, "  export SPLITKV_ENDPOINTS=%s\n", strings.Join(cluster.Endpoints(), ","))
+		fmt.Fprintf(output, "  export SPLITKV_CLUSTER_ID=%s\n", cluster.GetID())
 	})
 	if err == nil {
 		<-command.Context().Done()

@@ -27,7 +27,7 @@ func isSetting(command *cobra.Command, flag *pflag.Flag) bool {
 	if flag.Hidden || flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil {
 		return false
 	}
-	return flag == command.Root().PersistentFlags().Lookup(flag.Name) || flag.Name == "certs-dir" ||
+	return flag == command.Root().PersistentFlags().Lookup(flag.Name) || flag.Name == "certs-dir" || flag.Name == "cluster-id" ||
 		isUnder(command, "node start", "cluster start")
 }
 

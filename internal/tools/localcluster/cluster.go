@@ -79,6 +79,9 @@ func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 // Admin returns a client of the nodes that Start started. Close closes it.
 func (c *Cluster) Admin() *adminclient.Client { return c.admin }
 
+// GetID returns the cluster ID.
+func (c *Cluster) GetID() string { return c.getMember(0).info.GetClusterId() }
+
 // DialNode returns a client of one node alone. The caller closes it.
 func (c *Cluster) DialNode(index int) (*adminclient.Client, error) {
 	config := c.adminConfig
