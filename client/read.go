@@ -21,8 +21,7 @@ type Record struct {
 	Version uint64
 	// ExpiresAt is the zero Time if the record has no TTL.
 	ExpiresAt time.Time
-	// DividesPartition means that the rest of the record's partition comes from a later snapshot: the record ends
-	// a page of ScanPage, or a node runs an earlier release. The two parts may each hold part of a transaction.
+	// DividesPartition marks the last record of a Page that has it set.
 	DividesPartition bool
 }
 
@@ -65,16 +64,15 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 	records := make([]Record, len(keys))
 	err := c.executeByShard(ctx, sorted, true, func(start, end int, timeout time.Duration) (int, error) {
 		deadline := readClock() + timeout
-		result, err := partitionread.ReadBatch(sorted[start:end], func(get *pb.BatchGetRequest) (*pb.Response, error) {
+		prefix, err := partitionread.ReadBatch(sorted[start:end], func(get *pb.BatchGetRequest) (*pb.Response, error) {
 			return c.executeWithin(ctx, &pb.Request{Get: get}, deadline-readClock())
 		}, func() {})
-		for offset, record := range result.Records {
+		for offset, record := range prefix {
 			index := order[start+offset]
 			records[index] = convertRecord(record)
 			records[index].Key = keys[index]
-			records[index].DividesPartition = slices.Contains(result.DividedIndexes, offset)
 		}
-		return len(result.Records), err
+		return len(prefix), err
 	})
 	if err != nil {
 		return nil, err
@@ -94,15 +92,14 @@ type Page struct {
 	DividesPartition bool
 }
 
-// ScanPage returns the first records of [start, end), at most limit of them.
-// An empty end means no upper bound, and a zero limit means 1,000 plus the rest of
-// the last partition. Each page is one snapshot and a linearizable read of its own, so two
-// pages of one partition may each hold part of a transaction: see Page.DividesPartition.
+// ScanPage is one linearizable read of the first records of [start, end), at most limit of them.
+// An empty end means no upper bound, and a zero limit means 1,000 plus the rest of the last partition.
+// Two calls share no snapshot, like two calls of Get. To page through a range, use Scan or ScanSnapshotPage.
 func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Page, error) {
 	return c.readPage(ctx, &pb.ScanRequest{Start: []byte(start), End: []byte(end)}, limit)
 }
 
-// ScanSnapshotPage is ScanPage for a caller whose pages are one read. cursor is empty for the
+// ScanSnapshotPage pages through a range, with the arguments of ScanPage. cursor is empty for the
 // first page; afterwards, start and cursor are the NextStart and Cursor of the previous one.
 // All pages of a partition show it as of the first, or fail with ErrSnapshotLost.
 func (c *Client) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (Page, error) {
@@ -114,16 +111,13 @@ func (c *Client) readPage(ctx context.Context, request *pb.ScanRequest, limit in
 		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
 	}
 	request.Limit = uint32(limit)
-	err := (&pb.Request{Scan: request}).Validate()
-	if err != nil {
+	scan := &pb.Request{Scan: request}
+	if err := scan.Validate(); err != nil {
 		return Page{}, newInvalidError(err)
 	}
-	response := partitionread.ReadPage(request, func(scan *pb.ScanRequest) (response *pb.Response) {
-		response, err = c.execute(ctx, &pb.Request{Scan: scan})
-		return response
-	})
-	if response.GetFailure().GetSnapshotLost() {
-		return Page{}, convertOutcome(ctx, response)
+	response, err := c.execute(ctx, scan)
+	if err != nil {
+		return Page{}, err
 	}
 	page := Page{
 		Records: slices.Grow([]Record(nil), len(response.Records)), NextStart: string(response.NextStart), Cursor: string(response.Cursor),
@@ -135,7 +129,7 @@ func (c *Client) readPage(ctx context.Context, request *pb.ScanRequest, limit in
 	if count := len(page.Records); count > 0 {
 		page.Records[count-1].DividesPartition = page.DividesPartition
 	}
-	return page, err
+	return page, nil
 }
 
 // Scan yields the records of [start, end) in key order, and stops after an

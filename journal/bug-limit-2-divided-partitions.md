@@ -1,4 +1,4 @@
-# LIMIT-2: a read of a large partition could see half of a transaction (partly fixed)
+# LIMIT-2: a read of a large partition could see half of a transaction
 
 **Found by** the model that listed the promises: docs/guarantees.md excused it.
 
@@ -30,19 +30,28 @@
 
 ## What remains two reads
 
+This is a definition, not a bug. *A read* is a first request and the requests that carry its `cursor` or `snapshot_id`. Any other
+request begins a new read, which linearizability requires to be current, exactly as a second `Get` is. Two reads never shared a snapshot
+in any release. The fault was that the manual's table of operations told callers to page by `next_start` alone, and that the client
+itself continued in a later snapshot when a node ignored its cursor. The table now gives the cursor's protocol, and that fallback is
+deleted with the releases that needed it. `TestEveryReaderTakesLargePartitionFromOneSnapshot` runs each documented way under
+concurrent transactions. No server could do more:
+
 - **Pages without a cursor.** No server can make them both current and untorn. Page 1 returns `p#a`. A transaction then
   deletes `p#a` and `p#c`, and is acknowledged. Page 2 is requested afterwards, and covers `p#c`. If it returns `p#c`, it
   misses an acknowledged write, so it is not linearizable. If it omits `p#c`, the pages hold half of the transaction, and
   page 1 cannot be recalled. Two choices are left. Failing page 2 takes away a `next_start` that programs keep and repeat,
   since every repetition must fail too. Delaying the transaction until page 2 blocks writes on a request that may never come.
   Only the caller knows whether its pages are one read, so they are current and set `divides_partition`, unless it sends
-  the cursor. `TestKnownBugSeparatePagesSeeHalfOfTransaction` shows it.
+  the cursor. `TestPageFromNextStartIsCurrent` checks both.
 - **A `get` on a stream without `snapshot_id`.** The node cannot tell it from a new read of the same keys, which must not be stale.
   One caller reads `p#a`, `p#b` and `p#c`, gets two records, and sends the rest. Another abandons that read, awaits the transaction,
   and then reads `p#c`. Both send the same bytes at the same times, but the first needs `p#c` present and the second absent.
   A retryable refusal only repeats the choice, and a final one fails the second caller's valid read. One response for the whole
-  partition can take 10 GB. `TestKnownBugStreamedGetWithoutSnapshotIDSeesHalfOfTransaction` shows it.
-- **A read that an earlier release serves.**
+  partition can take 10 GB. `TestStreamedGetContinuesSnapshotAndNewGetIsCurrent` checks both callers.
+
+A cursor in *every* page that ends inside a partition, with the digest but no pin, would make `pin_snapshot` optional at little cost. It was
+not built: clients and gateways of 7502f6a derive `DividesPartition` from an empty cursor, so their `scan --limit` would tear partitions.
 
 ## Cost
 

@@ -19,7 +19,6 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // startWithLargePartition returns a cluster whose partition p# fills a response after p#b.
@@ -87,20 +86,7 @@ func TestPageFromNextStartIsCurrent(t *testing.T) {
 	}
 }
 
-func TestKnownBugSeparatePagesSeeHalfOfTransaction(t *testing.T) {
-	t.Parallel()
-	_, store := startWithLargePartition(t, 1)
-	first, err := store.ScanPage(t.Context(), "p#", "", 2)
-	require.NoError(t, err)
-	_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
-	require.NoError(t, err)
-	second, err := store.ScanPage(t.Context(), first.NextStart, "", 2)
-	require.NoError(t, err)
-	knownbugs.ExpectFailure(t, "LIMIT-2", len(second.Records) == 0,
-		fmt.Sprintf("one transaction deleted p#a and p#c; the first page has p#a, and the second %d records", len(second.Records)))
-}
-
-func TestKnownBugStreamedGetWithoutSnapshotIDSeesHalfOfTransaction(t *testing.T) {
+func TestStreamedGetContinuesSnapshotAndNewGetIsCurrent(t *testing.T) {
 	t.Parallel()
 	cluster, store := startWithLargePartition(t, 1)
 	stream, err := pb.NewKVClient(cluster.Admin()).Stream(harness.NewContext(t))
@@ -123,10 +109,8 @@ func TestKnownBugStreamedGetWithoutSnapshotIDSeesHalfOfTransaction(t *testing.T)
 	require.NotZero(t, first.Records[0].Version)
 	_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
 	require.NoError(t, err)
-	rest := sendGet(keys[2:], 0)
-	require.NotZero(t, sendGet(keys[2:], first.SnapshotId).Records[0].Version)
-	knownbugs.ExpectFailure(t, "LIMIT-2", rest.Records[0].Version == 0,
-		fmt.Sprintf("one transaction deleted p#a and p#c; the first response has p#a, and the second version %d of p#c", rest.Records[0].Version))
+	require.Zero(t, sendGet(keys[2:], 0).Records[0].Version, "a new read follows the deletion")
+	require.NotZero(t, sendGet(keys[2:], first.SnapshotId).Records[0].Version, "the first response has p#a")
 }
 
 func TestScanAfterElectionContinuesOrReportsLostSnapshot(t *testing.T) {

@@ -105,7 +105,7 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 // readBatchPrefix reads whole partitions from the start of the ascending keys, and adds their size to totalBytes.
 func (k *kvService) readBatchPrefix(ctx context.Context, ascending [][]byte, partial *partialResult, totalBytes *atomic.Int64) ([]*pb.Record, error) {
 	var prefixBytes int64
-	result, err := partitionread.ReadBatch(ascending, func(get *pb.BatchGetRequest) (*pb.Response, error) {
+	return partitionread.ReadBatch(ascending, func(get *pb.BatchGetRequest) (*pb.Response, error) {
 		response, err := k.read(ctx, &pb.Request{Get: get}, partial)
 		if err != nil {
 			return response, err
@@ -120,7 +120,6 @@ func (k *kvService) readBatchPrefix(ctx context.Context, ascending [][]byte, par
 		totalBytes.Add(-prefixBytes)
 		prefixBytes = 0
 	})
-	return result.Records, err
 }
 
 // groupByShard returns the indexes of the keys of each route, in key order, so
@@ -176,11 +175,8 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 	return page, nil
 }
 
-func (k *kvService) readPage(ctx context.Context, request *pb.ScanRequest, partial *partialResult) (_ *pb.Response, err error) {
-	response := partitionread.ReadPage(request, func(scan *pb.ScanRequest) (response *pb.Response) {
-		response, err = k.read(ctx, &pb.Request{Scan: scan}, partial)
-		return response
-	})
+func (k *kvService) readPage(ctx context.Context, request *pb.ScanRequest, partial *partialResult) (*pb.Response, error) {
+	response, err := k.read(ctx, &pb.Request{Scan: request}, partial)
 	if response.GetFailure().GetSnapshotLost() {
 		return nil, status.Error(codes.Aborted, response.Failure.Message)
 	}

@@ -18,46 +18,28 @@ const maxRestartCount = 8
 // ErrSnapshotLost means that the rest of a partition cannot be read from the snapshot of its first records.
 var ErrSnapshotLost = errors.New("the snapshot of a partition was lost")
 
-// BatchResult is a prefix of a batch that ends with a whole partition.
-type BatchResult struct {
-	Records []*pb.Record
-	// DividedIndexes are those of the records after which a node of a release without
-	// snapshot_id read the rest of the partition from a later snapshot.
-	DividedIndexes []int
-}
-
-// ReadBatch reads a prefix of the ascending keys. execute returns the response of a rejection beside its error.
-// discard reports that the responses so far have been dropped.
-func ReadBatch(ascending [][]byte, execute func(*pb.BatchGetRequest) (*pb.Response, error), discard func()) (BatchResult, error) {
-	var result BatchResult
+// ReadBatch reads a prefix of the ascending keys that ends with a whole partition. execute returns the
+// response of a rejection beside its error. discard reports that the responses so far have been dropped.
+func ReadBatch(ascending [][]byte, execute func(*pb.BatchGetRequest) (*pb.Response, error), discard func()) ([]*pb.Record, error) {
+	var prefix []*pb.Record
 	for request, restartCount := (&pb.BatchGetRequest{Keys: ascending}), 0; ; {
 		response, err := execute(request)
-		switch failure := response.GetFailure(); {
-		case failure.GetSnapshotLost() && restartCount == maxRestartCount:
-			return BatchResult{}, err
-		case failure.GetSnapshotLost():
+		if response.GetFailure().GetSnapshotLost() && restartCount < maxRestartCount {
 			discard()
-			result, request, restartCount = BatchResult{}, &pb.BatchGetRequest{Keys: ascending}, restartCount+1
+			prefix, request, restartCount = nil, &pb.BatchGetRequest{Keys: ascending}, restartCount+1
 			continue
-		case failure.GetReason() == pb.Failure_REASON_INVALID && request.SnapshotId != 0:
-			// The keys were valid before, so the node does not know the field.
-			request = &pb.BatchGetRequest{Keys: request.Keys}
-			continue
-		case err != nil:
-			return BatchResult{}, err
+		} else if err != nil {
+			return nil, err
 		}
 		records := response.Records[:min(len(response.Records), len(request.Keys))]
-		if len(result.Records) == 0 {
-			result.Records = records[:len(records):len(records)]
+		if len(prefix) == 0 {
+			prefix = records[:len(records):len(records)]
 		} else {
-			if request.SnapshotId == 0 || response.SnapshotId != request.SnapshotId {
-				result.DividedIndexes = append(result.DividedIndexes, len(result.Records)-1)
-			}
-			result.Records = append(result.Records, records...)
+			prefix = append(prefix, records...)
 		}
-		count := len(result.Records)
+		count := len(prefix)
 		if len(records) == 0 || count == len(ascending) || !bytes.Equal(keys.Partition(ascending[count-1]), keys.Partition(ascending[count])) {
-			return result, nil
+			return prefix, nil
 		}
 		request = &pb.BatchGetRequest{Keys: ascending[count:], SnapshotId: response.SnapshotId}
 	}

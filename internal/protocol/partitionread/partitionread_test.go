@@ -15,20 +15,15 @@ func TestReadBatchContinuesOneSnapshot(t *testing.T) {
 		failure               *pb.Failure
 	}
 	lost := &pb.Failure{Reason: pb.Failure_REASON_INVALID, SnapshotLost: true}
-	invalid := &pb.Failure{Reason: pb.Failure_REASON_INVALID}
 	for name, test := range map[string]struct {
-		exchanges      []exchange
-		versions       []uint64
-		dividedIndexes []int
+		exchanges []exchange
+		versions  []uint64
 	}{
-		"pinned":             {[]exchange{{0, 5, nil}, {5, 5, nil}}, []uint64{1, 2}, nil},
-		"lost":               {[]exchange{{0, 5, nil}, {5, 0, lost}, {0, 7, nil}, {7, 7, nil}}, []uint64{3, 4}, nil},
-		"old leader":         {[]exchange{{0, 0, nil}, {0, 0, nil}}, []uint64{1, 2}, []int{0}},
-		"node ignores field": {[]exchange{{0, 5, nil}, {5, 0, nil}}, []uint64{1, 2}, []int{0}},
-		"node refuses field": {[]exchange{{0, 5, nil}, {5, 0, invalid}, {0, 0, nil}}, []uint64{1, 3}, []int{0}},
+		"pinned": {[]exchange{{0, 5, nil}, {5, 5, nil}}, []uint64{1, 2}},
+		"lost":   {[]exchange{{0, 5, nil}, {5, 0, lost}, {0, 7, nil}, {7, 7, nil}}, []uint64{3, 4}},
 	} {
 		requestCount := 0
-		result, err := ReadBatch([][]byte{[]byte("p#a"), []byte("p#b"), []byte("q#a")}, func(get *pb.BatchGetRequest) (*pb.Response, error) {
+		records, err := ReadBatch([][]byte{[]byte("p#a"), []byte("p#b"), []byte("q#a")}, func(get *pb.BatchGetRequest) (*pb.Response, error) {
 			next := test.exchanges[requestCount]
 			requestCount++
 			require.Equal(t, next.requestID, get.SnapshotId, name)
@@ -38,22 +33,8 @@ func TestReadBatchContinuesOneSnapshot(t *testing.T) {
 			return &pb.Response{SnapshotId: next.responseID, Records: []*pb.Record{{Key: get.Keys[0], Version: uint64(requestCount)}}}, nil
 		}, func() {})
 		require.NoError(t, err, name)
-		require.Len(t, result.Records, 2, name)
-		require.Equal(t, test.versions, []uint64{result.Records[0].Version, result.Records[1].Version}, name)
-		require.Equal(t, test.dividedIndexes, result.DividedIndexes, name)
-	}
-}
-
-func TestEarlierReleaseServesFirstPageAndLosesSnapshot(t *testing.T) {
-	for _, refusesFields := range []bool{false, true} {
-		execute := func(scan *pb.ScanRequest) *pb.Response {
-			if refusesFields && (scan.PinSnapshot || len(scan.Cursor) > 0) {
-				return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID}}
-			}
-			return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
-		}
-		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, ReadPage(&pb.ScanRequest{PinSnapshot: true}, execute).Outcome)
-		require.True(t, ReadPage(&pb.ScanRequest{Cursor: []byte("cursor")}, execute).Failure.GetSnapshotLost())
+		require.Len(t, records, 2, name)
+		require.Equal(t, test.versions, []uint64{records[0].Version, records[1].Version}, name)
 	}
 }
 

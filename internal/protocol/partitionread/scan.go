@@ -23,21 +23,6 @@ func NewLostResponse(key []byte) *pb.Response {
 	}}
 }
 
-// ReadPage executes a valid request. A node of an earlier release rejects or ignores pin_snapshot
-// and cursor. It then serves a first page without a cursor, and the snapshot of a later page is lost.
-func ReadPage(request *pb.ScanRequest, execute func(*pb.ScanRequest) *pb.Response) *pb.Response {
-	response := execute(request)
-	isRefused := response.GetFailure().GetReason() == pb.Failure_REASON_INVALID
-	isIgnored := response.GetOutcome() == pb.Outcome_OUTCOME_APPLIED && response.SnapshotId == 0
-	switch {
-	case len(request.Cursor) > 0 && (isRefused || isIgnored):
-		return NewLostResponse(request.Start)
-	case request.PinSnapshot && isRefused:
-		return execute(&pb.ScanRequest{Start: request.Start, End: request.End, Limit: request.Limit})
-	}
-	return response
-}
-
 // JoinPages reads the page at start and, while it gets a cursor, the next ones too. So the snapshot
 // of a partition of up to maxJoinedPageCount pages does not wait for a slow consumer, and its loss is no error.
 // It reads at most limit records, unless limit is zero.

@@ -27,12 +27,11 @@ that import reads. An export is not a snapshot; a backup is.`,
 			return err
 		}
 		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
-			scanner := reportingScanner{store, command}
 			summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
 				if path == "-" {
-					return backup.Export(command.Context(), scanner, span, command.OutOrStdout(), progress)
+					return backup.Export(command.Context(), store, span, command.OutOrStdout(), progress)
 				}
-				return backup.ExportFile(command.Context(), scanner, span, path, *resume, progress)
+				return backup.ExportFile(command.Context(), store, span, path, *resume, progress)
 			})
 			if err != nil || path == "-" {
 				return err

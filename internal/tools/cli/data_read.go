@@ -37,7 +37,6 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			reportDividedPartitions(command, records)
 			output := bufio.NewWriter(command.OutOrStdout())
 			for _, record := range records {
 				switch {
@@ -79,9 +78,9 @@ Each partition is one snapshot; the whole scan is not.`,
 			return err
 		}
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
-			output, scanner := bufio.NewWriter(command.OutOrStdout()), reportingScanner{store, command}
+			output := bufio.NewWriter(command.OutOrStdout())
 			for position, remaining := (partitionread.Position{Start: string(span.Start)}), int(*limit); ; {
-				records, next, err := scanner.readRecords(command.Context(), position, string(span.End), max(remaining, 0))
+				records, next, err := readRecords(command.Context(), store, position, string(span.End), max(remaining, 0))
 				for _, record := range records {
 					err = cmp.Or(err, options.printRecord(output, record))
 				}
@@ -95,40 +94,20 @@ Each partition is one snapshot; the whole scan is not.`,
 	return command
 }
 
-// reportingScanner is a client whose ScanSnapshotPage calls reportDividedPartitions.
-type reportingScanner struct {
-	*client.Client
-	command *cobra.Command
-}
-
-func (s reportingScanner) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error) {
-	page, err := s.Client.ScanSnapshotPage(ctx, start, end, cursor, limit)
-	reportDividedPartitions(s.command, page.Records)
-	return page, err
-}
-
 // readRecords returns the next records of a scan that ends after limit more, unless limit is zero.
-func (s reportingScanner) readRecords(
-	ctx context.Context, start partitionread.Position, end string, limit int,
+func readRecords(
+	ctx context.Context, store *client.Client, start partitionread.Position, end string, limit int,
 ) ([]client.Record, partitionread.Position, error) {
 	if limit > 0 && limit <= pb.MaxScanLimit && start.Cursor == "" {
 		// One page usually completes the scan, and must then leave no pinned snapshot.
-		if page, err := s.ScanPage(ctx, start.Start, end, limit); !page.DividesPartition || len(page.Records) == limit {
+		if page, err := store.ScanPage(ctx, start.Start, end, limit); !page.DividesPartition || len(page.Records) == limit {
 			return page.Records, partitionread.Position{Start: page.NextStart}, err
 		}
 	}
 	return partitionread.JoinPages(start, limit, func(position partitionread.Position, pageLimit int) ([]client.Record, partitionread.Position, error) {
-		page, err := s.ScanSnapshotPage(ctx, position.Start, end, position.Cursor, pageLimit)
+		page, err := store.ScanSnapshotPage(ctx, position.Start, end, position.Cursor, pageLimit)
 		return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
 	})
-}
-
-func reportDividedPartitions(command *cobra.Command, records []client.Record) {
-	for _, record := range records {
-		if record.DividesPartition {
-			command.PrintErrf("Warning: the snapshot of a partition ends after key %.100q, so the output may hold part of a transaction\n", record.Key)
-		}
-	}
 }
 
 func (o *globalOptions) printRecord(output *bufio.Writer, record client.Record) error {
