@@ -180,7 +180,7 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	}
 	if call.Request.GetRoutes != nil {
 		now := readClock()
-		c.selector.EndRouteQuery(result, now)
+		c.selector.EndRouteQuery(now)
 		c.waiting.pollQueue(unroutedKey, now)
 	}
 	c.pendingBytes -= call.byteCount

@@ -178,8 +178,7 @@ func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	return c.config.Timeout
 }
 
-// ClusterID returns the ID of the cluster that the client uses. It is empty only
-// while every node reached runs a release that does not report it to the client's role.
+// ClusterID returns the ID of the cluster that the client uses.
 func (c *Client) ClusterID() string { return c.pin.GetClusterID() }
 
 // Stats returns the client's counters.

@@ -24,7 +24,7 @@ const dialTimeout = 10 * time.Second
 // greetedSocket has delivered the node's first batch, which holds the cluster's time.
 type greetedSocket struct {
 	*rpc.Conn
-	greeting pb.ResponseBatch
+	greeting *pb.ResponseBatch
 }
 
 // connectEndpoints pins the cluster, and opens the first connections.
@@ -40,6 +40,9 @@ func (c *Client) connectEndpoints(ctx context.Context) error {
 		// An earlier refusal explains more than the timeout does. A dial sees the deadline before ctx has ended.
 		if deadline, _ := ctx.Deadline(); cause == nil || ctx.Err() == nil && time.Now().Before(deadline) {
 			cause = err
+		}
+		if _, isRefused := errors.AsType[*rpc.UnsupportedReleaseError](err); isRefused {
+			cancel()
 		}
 		select {
 		case <-time.After(nodeselect.GetRedialDelay(failureCount, rand.Float64())):
@@ -117,18 +120,12 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 	}
 	socket := &greetedSocket{Conn: conn}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	if err = conn.Receive(&socket.greeting); !stop() {
+	if socket.greeting, err = conn.ReceiveGreeting(address); !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("read first batch from %s: %w", address, err)
-	}
-	if conn.Reached.ClusterID == "" {
-		if conn.Reached, err = c.identifyOldNode(ctx, address); err != nil {
-			conn.Close()
-			return nil, err
-		}
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return socket, nil
 }
@@ -167,7 +164,7 @@ func (c *Client) markReady(added *connection, address string, socket *greetedSoc
 	}
 	node, now := c.selector.AddNode(address), readClock()
 	added.node, c.lastDialError = node, nil
-	c.recordContact(added, readBatchTime(&socket.greeting, now), true)
+	c.recordContact(added, readBatchTime(socket.greeting, now), true)
 	c.connections = append(c.connections, make([]*connection, max(0, node.Index+1-len(c.connections)))...)
 	c.connections[node.Index] = added
 	for _, address := range socket.MemberAddresses {

@@ -34,6 +34,9 @@ func connectToManyShards(t *testing.T, knowsParent bool) (_ *Client, keys []stri
 		}
 		return store.handle(e)
 	})
+	for _, node := range cluster.nodes {
+		node.routes.Store(store.routes)
+	}
 	c := cluster.connect(Config{AttemptTimeout: testTimeout})
 	if knowsParent {
 		c.selector.Routes.Update(cluster.newRoute(2, 1, "", "", 0))

@@ -45,13 +45,14 @@ type mockCluster struct {
 }
 
 type mockNode struct {
+	cluster  *mockCluster
 	listener net.Listener
 	// paused makes the node discard what it reads, pings included.
 	paused  atomic.Bool
 	sockets sync.Map
 	// While handshakeGate is locked, new connections wait.
 	handshakeGate sync.RWMutex
-	// routes, if set, answers queries for routes. Otherwise the node is of a release that knows none.
+	// routes, if set, answers queries for routes. Otherwise the answer is one shard, on node 0 alone.
 	routes atomic.Pointer[routing.Table]
 	// clockError is added to the node's time, which is confirmed unless isTimeUnconfirmed.
 	clockError        atomic.Int64
@@ -80,7 +81,7 @@ func startMockNodes(t testing.TB, nodeCount int, handle func(exchange) *pb.Respo
 	for index := range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		node := &mockNode{listener: listener}
+		node := &mockNode{cluster: cluster, listener: listener}
 		cluster.nodes = append(cluster.nodes, node)
 		t.Cleanup(node.kill)
 		go func() {
@@ -150,7 +151,9 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 			} else if query := request.GetRoutes; routes != nil {
 				response = newApplied(routes.ListFirst(keys.Range{Start: query.Start, End: query.End}, int(query.Limit))...)
 			} else {
-				response = newRejection(ReasonInvalid, "unknown kind of request")
+				route := n.cluster.newRoute(2, 1, "", "", 0)
+				route.Shard.Replicas, route.Addresses = route.Shard.Replicas[:1], route.Addresses[:1]
+				response = newApplied(route)
 			}
 			if response != nil {
 				response.Id = request.Id

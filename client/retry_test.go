@@ -210,7 +210,7 @@ func TestBacklogOfSlowShardStaysInClientAndIsNeverInDoubt(t *testing.T) {
 		if !e.IsWrite() {
 			return nil
 		}
-		if _, isRetry := sequences.LoadOrStore(e.WriteID().Sequence, true); !isRetry {
+		if _, isRetry := sequences.LoadOrStore([2]uint64{e.WriteID().ClientLow, e.WriteID().Sequence}, true); !isRetry {
 			receivedCount.Add(1)
 		}
 		return nil

@@ -93,6 +93,9 @@ func TestLoadAndBatchGetWithRoutesSeveralSplitsOld(t *testing.T) {
 	store := &shardedStore{routes: routing.NewTable()}
 	cluster := startMock(t, store.handle)
 	store.routes.Update(cluster.newRoute(2, 1, "", "", 0))
+	for _, node := range cluster.nodes {
+		node.routes.Store(store.routes)
+	}
 	stale := cluster.connect(Config{})
 	_, err := stale.Get(t.Context(), "500")
 	require.ErrorIs(t, err, ErrNotFound)

@@ -28,8 +28,6 @@ import (
 //     and how far its log got (peer_positions.go).
 //   - A replica that lists no other voter has nobody to recover from, and asks
 //     every node of which there is any sign (other_members.go).
-//
-// A release of cluster version 1 makes none of these checks in full, so its peers make their own (earlier_release.go).
 
 // diskEpoch orders the histories of a node's disk. It grows by a random step,
 // so that two copies of one disk do not reach the same value.
@@ -126,8 +124,7 @@ func (n *Node) checkDisk() error {
 	}
 	records := n.shared.Catalog
 	epoch, position, isKnown := detector.Load()
-	// A release of version 1 does not update this detector. Until the cluster version
-	// has risen, some peer may still accept such a release on a copy of this disk.
+	// At cluster version 1, 7744f2b may have run on a copy of this disk, and it does not update the detector.
 	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()) &&
 		directory.DecodeSavedVersion(records.Identity().DirectoryState) >= ids.ClusterVersion2
 	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs, n.collectShardMembers())

@@ -26,9 +26,6 @@ func (h replicaHost) GetQueuedBytes(to ids.NodeID) int { return h.options.Networ
 
 func (h replicaHost) SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange) {
 	h.sendWithEpoch(to, &peerpb.Message{DescriptorQuery: query})
-	if h.GetDiskVersion() < ids.ClusterVersion2 {
-		h.queryEarlierRelease(to, query)
-	}
 }
 
 func (h replicaHost) Fail(err error) { h.options.OnFailure(err) }

@@ -273,13 +273,10 @@ func (n *Node) NotifyPeerDown(node ids.NodeID) {
 func (n *Node) NotifyRequestsLost(node ids.NodeID) { n.gateway.NotifyPeerDown(node) }
 
 // ConfirmDisk lets the recovering replicas vote without hearing from every
-// other voter, and count peers that were rolled back. It returns their number.
+// other voter. It returns their number.
 func (n *Node) ConfirmDisk() (count int) {
 	for _, r := range n.replicas.list() {
-		if r.View().RecoveryReason != "" || n.describeRollbackWait(r.ShardID()) != "" {
-			for _, rollback := range n.peerEpochs.listRollbacks() {
-				rollback.confirmShard(r.ShardID())
-			}
+		if r.View().RecoveryReason != "" {
 			r.ConfirmDisk()
 			count++
 		}

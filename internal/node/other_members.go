@@ -24,9 +24,6 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 	for _, entry := range h.peerEpochs.encode() {
 		nodes = append(nodes, ids.NodeID(entry.NodeId))
 	}
-	for _, rollback := range h.peerEpochs.listRollbacks() {
-		nodes = append(nodes, rollback.peer)
-	}
 	for _, registered := range h.directory.ListPossibleMembers() {
 		nodes = append(nodes, ids.NodeID(registered.Id))
 	}
@@ -116,16 +113,6 @@ func (n *Node) answerDescriptorQuery(from ids.NodeID, query *peerpb.DescriptorEx
 	}
 	n.sendWithEpoch(from, &peerpb.Message{
 		DescriptorReply: &peerpb.DescriptorExchange{ShardId: query.ShardId, Nonce: query.Nonce, Shard: newest},
-	})
-}
-
-// queryEarlierRelease gets the answer to query from a release of cluster version 1, which ignores the query itself.
-func (n *Node) queryEarlierRelease(peer ids.NodeID, query *peerpb.DescriptorExchange) {
-	shard := ids.ShardID(query.ShardId)
-	n.gateway.QueryDescriptor(peer, shard, func(descriptor *pb.Shard) {
-		if r := n.replicas.get(shard); r != nil {
-			r.ReceiveDescriptor(peer, &peerpb.DescriptorExchange{ShardId: query.ShardId, Nonce: query.Nonce, Shard: descriptor})
-		}
 	})
 }
 

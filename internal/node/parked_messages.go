@@ -50,11 +50,6 @@ func (p *parkedMessages) expire(now time.Duration) {
 	p.remove(func(parked parkedMessage) bool { return now-parked.time > parkTimeout })
 }
 
-// discardFrom removes the messages of sender.
-func (p *parkedMessages) discardFrom(sender ids.NodeID) {
-	p.remove(func(parked parkedMessage) bool { return parked.from == sender })
-}
-
 func (p *parkedMessages) remove(isRemoved func(parkedMessage) bool) {
 	p.messages = slices.DeleteFunc(p.messages, func(parked parkedMessage) bool {
 		if !isRemoved(parked) {

@@ -20,16 +20,12 @@ import (
 type peerEpochs struct {
 	mu                         sync.RWMutex
 	highest, appended, durable map[ids.NodeID]diskEpoch
-	// rollbacks holds the peers whose last message had no epoch.
-	rollbacks map[ids.NodeID]*peerRollback
-	// connectionChecks maps an ids.NodeID to its connectionCheck.
-	connectionChecks sync.Map
 }
 
 // newPeerEpochs resets an epoch that may be too high, unless its node is in shardMembers, whose
 // pings have corrected it. The members of a shard that this node joins later relay the right one.
 func newPeerEpochs(stored []*statepb.PeerEpoch, shardMembers map[ids.NodeID]bool) *peerEpochs {
-	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch), rollbacks: make(map[ids.NodeID]*peerRollback)}
+	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch)}
 	p.markStored(p.durable, stored)
 	for _, entry := range stored {
 		if peer := ids.NodeID(entry.NodeId); !entry.IsMonotonic && !shardMembers[peer] {
@@ -40,23 +36,11 @@ func newPeerEpochs(stored []*statepb.PeerEpoch, shardMembers map[ids.NodeID]bool
 	return p
 }
 
-// recordEpoch returns the highest epoch that peer had announced before, or zero.
-func (p *peerEpochs) recordEpoch(peer ids.NodeID, epoch diskEpoch) diskEpoch {
-	p.mu.RLock()
-	previous, rollback := p.highest[peer], p.rollbacks[peer]
-	p.mu.RUnlock()
-	if epoch > previous || rollback != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		previous = p.highest[peer]
-		p.highest[peer] = max(previous, epoch)
-		delete(p.rollbacks, peer)
-	}
-	return previous
-}
-
-// raiseEpoch is recordEpoch for an epoch that does not show which release peer runs now.
+// raiseEpoch returns the highest epoch of peer before the call, or zero.
 func (p *peerEpochs) raiseEpoch(peer ids.NodeID, epoch diskEpoch) diskEpoch {
+	if previous := p.getHighest(peer); epoch <= previous {
+		return previous
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	previous := p.highest[peer]
@@ -125,22 +109,18 @@ func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
 func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	epoch := diskEpoch(message.DiskEpoch)
 	if epoch == 0 {
-		return n.checkMessageWithoutEpoch(from, message)
+		return message.Replica == nil && message.Ping == nil
 	}
 	n.diskCheck.storePeer(from)
 	if !n.checkPositions(from, message) {
 		return false
 	}
-	switch previous := n.peerEpochs.recordEpoch(from, epoch); {
+	switch previous := n.peerEpochs.raiseEpoch(from, epoch); {
 	case previous > epoch:
 		n.options.Network.Send(from, &peerpb.Message{NewerDiskEpoch: uint64(previous)})
 		return false
 	case previous < epoch:
 		n.checkPeerIsRegistered(from)
-	}
-	n.observeLeaderConfirmation(from, message.Replica)
-	if !n.checkGuardedProcess(message.Replica.GetRecoveryQuery()) {
-		return false
 	}
 	if message.Replica.GetRecoveryQuery() != nil && !n.peerEpochs.isDurable(from, epoch) {
 		n.storePeerEpochs(func() { n.options.Runtime.Go(func() { n.Receive(from, []*peerpb.Message{message}) }) })

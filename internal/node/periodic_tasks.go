@@ -68,7 +68,6 @@ func (n *Node) scheduleTick(interval time.Duration) {
 func (n *Node) tickReplicas(interval time.Duration) {
 	n.shared.Peers.Tick(interval)
 	n.gateway.Tick()
-	n.requestLeaderConfirmations()
 	isIdle := true
 	for _, r := range n.replicas.list() {
 		isIdle = isIdle && !r.NeedsTicks()

@@ -168,18 +168,6 @@ func (s *replicaSet) reinstateReplica(record *statepb.Catalog) error {
 	return nil
 }
 
-// MayHaveForgottenChild implements replica.Host. A damaged parent does not keep snapshots from creating its
-// children. Once it is reinstated, its guard counts any process of peer if every majority includes id.
-func (h replicaHost) MayHaveForgottenChild(peer ids.NodeID, parent *pb.Shard, id ids.ReplicaID) bool {
-	isOther := func(member *pb.Replica) bool { return member.ReplicaID() != id }
-	isChildFromSnapshot := func(shard ids.ShardID) bool {
-		record := h.shared.Catalog.Get(shard)
-		return record != nil && record.ParentId == 0 && isAncestor(parent, record.Shard)
-	}
-	return h.guardsEarlierRelease() && h.peerEpochs.getRollback(peer) != nil && !raftgroup.HasQuorum(parent, isOther) &&
-		slices.ContainsFunc(h.shared.Catalog.Shards(), isChildFromSnapshot)
-}
-
 // checkWritable writes and removes a file in directory, because each open that fails at a write leaves a partial MANIFEST.
 func (s *replicaSet) checkWritable(directory string) error {
 	path := s.shared.FS.PathJoin(directory, "write-probe")

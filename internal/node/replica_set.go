@@ -98,7 +98,7 @@ func (s *replicaSet) startLocked(options replica.Options) {
 	s.running[r.ShardID()], s.sorted = r, nil
 	delete(s.damageReports, r.ShardID())
 	s.node.routes.Update(r.View().Route())
-	s.parked.deliver(r.ShardID(), r.ID(), func(from ids.NodeID, message *peerpb.ReplicaMessage) { s.node.deliverToReplica(r, from, message) })
+	s.parked.deliver(r.ShardID(), r.ID(), r.Receive)
 }
 
 func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
@@ -114,7 +114,7 @@ func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
 	switch {
 	case r == nil || to < r.ID():
 	case to == r.ID():
-		s.node.deliverToReplica(r, from, message)
+		r.Receive(from, message)
 	default: // The shard removed this replica, and has added the node again.
 		s.destroy(r, statepb.Catalog_STATE_REMOVED)
 	}
@@ -185,12 +185,6 @@ func (s *replicaSet) expireParked() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parked.expire(now)
-}
-
-func (s *replicaSet) discardParked(sender ids.NodeID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.parked.discardFrom(sender)
 }
 
 func (s *replicaSet) notifyPeerChange(node ids.NodeID) {

@@ -3,9 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -78,21 +76,13 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	for _, r := range s.listLocked() {
 		view := r.View()
 		if shard != ids.SystemShard && r.ShardID() != ids.SystemShard && r.ID() == id && r.ShardID() < shard &&
-			view.Shard.Range().Overlaps(offer.Shard.Range()) && !view.IsFrozen &&
-			(view.Leader != 0 || s.node.mustCutOverBeforeSnapshots(view.Shard, id)) && !s.withholdsCommitEntry(view.Shard, id) {
+			view.Shard.Range().Overlaps(offer.Shard.Range()) && !view.IsFrozen && view.Leader != 0 {
 			r.Wake()
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}
 	}
 	s.postponeReinstatementLocked(offer)
 	return nil
-}
-
-// withholdsCommitEntry reports whether the local replica id of parent, as leader, would never cut over.
-func (s *replicaSet) withholdsCommitEntry(parent *pb.Shard, id ids.ReplicaID) bool {
-	return slices.ContainsFunc(parent.Replicas, func(member *pb.Replica) bool {
-		return s.shared.Host.MayHaveForgottenChild(member.NodeID(), parent, id)
-	})
 }
 
 // install hands a received store to its replica, or creates the replica.
@@ -114,7 +104,7 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 	if err == nil && (state.Shard.ShardID() != shard || state.Shard.FindReplica(id).NodeID() != s.shared.NodeID) {
 		err = fmt.Errorf("the snapshot does not list replica %d of shard %d", id, shard)
 	}
-	// The sender credits the replica with the offered index, and an older release does not prove it.
+	// The sender credits the replica with the offered index.
 	if err == nil && uint64(state.Entry.Index) < offer.Index {
 		err = fmt.Errorf("the snapshot holds index %d, but was offered at index %d", state.Entry.Index, offer.Index)
 	}

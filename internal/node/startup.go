@@ -101,10 +101,6 @@ func (n *Node) Start() (err error) {
 		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange, MaxClusterVersion: options.MaxClusterVersion,
 		Send: func(to ids.NodeID, ping *peerpb.Ping) { n.sendWithEpoch(to, &peerpb.Message{Ping: ping}) },
 	})
-	shared.Releases = &peers.ReleaseChecker{
-		Tracker: shared.Peers, ListNodes: func() []*pb.Node { return n.directory.ListRegisteredNodes() },
-		IsNodeDead: func(id ids.NodeID) bool { return n.directory.IsNodeDead(id) },
-	}
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
@@ -155,7 +151,6 @@ func (n *Node) Start() (err error) {
 	n.startPeriodicTasks()
 	n.schedulePositionSave()
 	n.repeatTask(firstNodePingInterval, n.pingFirstNode)
-	n.startEarlierReleasePings()
 	(&healthSampler{node: n}).scheduleReading()
 	return nil
 }

@@ -96,21 +96,14 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 	return load
 }
 
-// ListUnavailable returns the local replicas that cannot vote, do not count a live voter or lack space for a snapshot, each with the reason.
+// ListUnavailable returns the local replicas that cannot vote or lack space for a snapshot, each with the reason.
 func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 	for _, shard := range n.shared.Catalog.Shards() {
 		record := n.shared.Catalog.Get(shard)
 		route, reason := &pb.Route{Shard: record.Shard}, ""
 		if r := n.replicas.get(shard); r != nil {
 			route, reason = r.View().Route(), r.View().RecoveryReason
-			if view := r.View(); reason == "" && view.Leader == 0 && !view.IsFrozen {
-				reason = n.describeRollbackWait(shard)
-			}
-			if view := r.View(); reason == "" && !view.IsFrozen {
-				reason = n.describeUncountedVoter(view.Shard)
-			}
-		} else if !isTombstone(record) && !record.IsFrozen() && (!record.IsPending() || n.guardsEarlierRelease()) {
-			// Only a leader of an earlier release takes a child that has not started for current.
+		} else if !isTombstone(record) && !record.IsFrozen() && !record.IsPending() {
 			reason = n.replicas.describeStoppedReplica(record)
 		}
 		if reason = n.replicas.appendSpaceRefusal(reason, record); reason != "" {

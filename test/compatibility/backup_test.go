@@ -1,14 +1,9 @@
 package compatibility_test
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/tools/localcluster"
@@ -16,61 +11,19 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
-	installed := filepath.Join(t.TempDir(), "splitkv")
-	require.NoError(t, os.Symlink(harness.BuildRelease(t, "7744f2b"), installed))
-	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 3, Binary: installed, SplitKeys: [][]byte{[]byte("m")}})
-	harness.RunOn(t, cluster, "put", "seat", "sold").RequireSuccess(t)
-	require.NoError(t, renameio.Symlink(harness.GetBinary(t), installed))
-	for index := range 2 {
-		directory := t.TempDir()
-		const exitConflict = 5
-		harness.RunOn(t, cluster, "backup", directory).RequireFailure(t, exitConflict, "--per-shard")
-		require.Contains(t, harness.RunOn(t, cluster, "backup", directory, "--per-shard").RequireSuccess(t), "backed up 1 records")
-		if index == 0 {
-			require.Contains(t, harness.Run(t, "restore", directory, "--verify-only").Stderr, "lacks the idempotency keys")
-		}
-		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
-	}
-}
-
-func TestImportStartsEpochOnReleasedNodes(t *testing.T) {
-	cluster := harness.StartCluster(t, localcluster.Options{
-		NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b"), SplitKeys: [][]byte{[]byte("seat")},
-	})
-	harness.RunOn(t, cluster, "put", "seat", "sold").RequireSuccess(t)
-	path := filepath.Join(t.TempDir(), "input")
-	require.NoError(t, os.WriteFile(path, []byte(`{"key":"order","value":"paid"}`), 0o600))
-	harness.RunOn(t, cluster, "import", path, "--overwrite").RequireSuccess(t)
-	require.Equal(t, 2, strings.Count(harness.RunOn(t, cluster, "export").RequireSuccess(t), "\n"))
-	var result struct{ Version uint64 }
-	require.NoError(t, json.Unmarshal([]byte(harness.RunOn(t, cluster, "put", "seat/1", "cart", "-o", "json").RequireSuccess(t)), &result))
-	require.Greater(t, result.Version, uint64(1<<36))
-}
-
-func TestCheckpointIdentifiesClusterOfReleasedNodes(t *testing.T) {
-	const exitFailure, exitConflict = 1, 5
-	const line = `{"key":"seat","value":"free"}` + "\n"
-	options := localcluster.Options{NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b")}
-	cluster, other := harness.StartCluster(t, options), harness.StartCluster(t, options)
-	path := filepath.Join(t.TempDir(), "input")
-	arguments := []string{"import", path, "--overwrite", "--checkpoint", path + ".checkpoint"}
-	require.NoError(t, os.WriteFile(path, []byte(line+"{\n"), 0o600))
-	harness.RunOn(t, cluster, arguments...).RequireFailure(t, exitFailure, "line 2")
-	harness.RunOn(t, cluster, "put", "seat", "sold").RequireSuccess(t)
-
-	require.NoError(t, os.WriteFile(path, []byte(line), 0o600))
-	harness.RunOn(t, other, arguments...).RequireFailure(t, exitConflict, "but this is cluster")
-	harness.RunOn(t, cluster, arguments...).RequireSuccess(t)
-	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
+// backUpWithRelease returns a backup that release took of its own cluster, after command.
+func backUpWithRelease(t *testing.T, release string, command ...string) (directory string) {
+	_, endpoint := harness.FoundCluster(t, release, 1)
+	directory = t.TempDir()
+	harness.RunBinary(t, release, append(command, "--endpoints", endpoint)...).RequireSuccess(t)
+	harness.RunBinary(t, release, "--endpoints", endpoint, "backup", directory).RequireSuccess(t)
+	return directory
 }
 
 func TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode(t *testing.T) {
-	source := harness.StartCluster(t, localcluster.Options{NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b")})
-	target, directory := harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir()
 	increment := []string{"incr", "sold", "--idempotency-key", "order-1"}
-	harness.RunOn(t, source, increment...).RequireSuccess(t)
-	harness.RunOn(t, source, "backup", directory, "--per-shard").RequireSuccess(t)
+	directory := backUpWithRelease(t, harness.BuildRelease(t, "7744f2b"), increment...)
+	target := harness.StartCluster(t, localcluster.Options{NodeCount: 1})
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
 	const exitRejected = 4
 	harness.RunOn(t, target, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
@@ -91,11 +44,8 @@ func TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode(t *testing.T) {
 
 // backUpRestoredCluster restores a backup that release took after command, and backs up the restored cluster.
 func backUpRestoredCluster(t *testing.T, release string, command ...string) (restored *localcluster.Cluster, directory string) {
-	source, sourceDirectory := harness.StartCluster(t, localcluster.Options{NodeCount: 1, Binary: release}), t.TempDir()
 	restored, directory = harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir()
-	harness.RunOn(t, source, command...).RequireSuccess(t)
-	harness.RunOn(t, source, "backup", sourceDirectory, "--per-shard").RequireSuccess(t)
-	harness.RunOn(t, restored, "restore", sourceDirectory).RequireSuccess(t)
+	harness.RunOn(t, restored, "restore", backUpWithRelease(t, release, command...)).RequireSuccess(t)
 	harness.RunOn(t, restored, "backup", directory).RequireSuccess(t)
 	return restored, directory
 }

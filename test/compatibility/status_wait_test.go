@@ -17,7 +17,7 @@ import (
 
 func TestStatusWaitsForDamagedVoterUnderReleasedLeader(t *testing.T) {
 	installed, valuePath := filepath.Join(t.TempDir(), "splitkv"), filepath.Join(t.TempDir(), "value")
-	require.NoError(t, os.Symlink(harness.BuildRelease(t, "7744f2b"), installed))
+	require.NoError(t, os.Symlink(harness.BuildRelease(t, harness.PreviousRelease), installed))
 	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 3, Binary: installed, NodeArguments: []string{"--snapshot-rate", "200KiB"}})
 	value := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.

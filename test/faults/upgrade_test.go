@@ -29,14 +29,7 @@ func (a *audit) waitForClusterVersion(expected ids.ClusterVersion) {
 // releases moves a replica, and splits while a node fails.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for commit, version := range map[string]ids.ClusterVersion{"7744f2b": ids.ClusterVersion1, "729ebc2": ids.ClusterVersion2} {
-		t.Run(commit, func(t *testing.T) { runRollingUpgrade(t, commit, version) })
-	}
-}
-
-func runRollingUpgrade(t *testing.T, releasedCommit string, releasedVersion ids.ClusterVersion) {
-	t.Parallel()
-	released, installed := harness.BuildRelease(t, releasedCommit), filepath.Join(t.TempDir(), "splitkv")
+	released, installed := harness.BuildRelease(t, harness.PreviousRelease), filepath.Join(t.TempDir(), "splitkv")
 	require.NoError(t, os.Symlink(released, installed))
 	a := startAuditOfBinary(t, installed)
 	restartOn := func(binary string, index int) error {
@@ -49,7 +42,7 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedVersion ids.
 		a.startMove()
 		a.runSplit(newRandomPlan(&partition))
 		a.waitForRepair()
-		a.waitForClusterVersion(releasedVersion)
+		a.waitForClusterVersion(ids.ClusterVersion2)
 		if index == nodeCount-1 {
 			require.NoError(t, restartOn(released, 0), "a node can return until the last one is upgraded")
 			a.runSplit(splitPlan{})
@@ -61,20 +54,16 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedVersion ids.
 	a.waitForClusterVersion(ids.MaxClusterVersion)
 	a.runSplit(newRandomPlan(&partition))
 
-	if releasedVersion < ids.MaxClusterVersion {
-		require.NoError(t, a.cluster.Stop(0))
-		output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
-			"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
-		require.Error(t, err)
-		require.Contains(t, string(output), "version 3")
-		a.restart(0)
-	} else {
-		require.NoError(t, restartOn(released, 0), "a node can return to a release of the same cluster version")
-	}
+	require.NoError(t, a.cluster.Stop(0))
+	output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
+		"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "version 3")
+	a.restart(0)
 	a.waitForRepair()
 
 	// The released client and its checker, through a split that the released command begins.
-	output, err := exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
+	output, err = exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
 		"--endpoints", strings.Join(a.cluster.Endpoints(), ","), "--shard-size", "1MiB", "--connections", "4",
 		"--base-rate", "200", "--rate", "200", "--surge-at", "0s", "--split-at", "1s", "--duration", "2s").CombinedOutput()
 	require.NoError(t, err, "%s", output)

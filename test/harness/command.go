@@ -19,9 +19,15 @@ type Result struct {
 // Run runs splitkv with arguments until it exits.
 func Run(t testing.TB, arguments ...string) Result {
 	t.Helper()
+	return RunBinary(t, GetBinary(t), arguments...)
+}
+
+// RunBinary is Run for another build, such as that of BuildRelease.
+func RunBinary(t testing.TB, binary string, arguments ...string) Result {
+	t.Helper()
 	ctx := NewContext(t)
 	var stdout, stderr strings.Builder
-	command := exec.CommandContext(ctx, GetBinary(t), arguments...)
+	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	err := command.Run()
 	require.NotNil(t, command.ProcessState, "start splitkv: %v", err)

@@ -1,12 +1,10 @@
 package operations_test
 
 import (
-	"context"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -94,28 +92,4 @@ func TestIdleClientOutlivesItsEndpoints(t *testing.T) {
 	}
 	_, err = store.Put(t.Context(), "key", nil)
 	require.NoError(t, err)
-}
-
-// The handshake of 7744f2b names no cluster.
-func TestClientDoesNotFollowAddressIntoClusterOfOldRelease(t *testing.T) {
-	t.Parallel()
-	binary := harness.BuildRelease(t, "7744f2b")
-	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{Binary: binary})
-	leaderIndex := cluster.FindIndex(ids.NodeID(cluster.listShards()[0].Route.LeaderNodeId))
-	address := cluster.Endpoints()[leaderIndex]
-	store, err := client.New(ctx, client.Config{Endpoints: []string{address}})
-	require.NoError(t, err)
-	defer store.Close()
-	_, err = store.Put(ctx, "seat", []byte("first"), client.IfAbsent())
-	require.NoError(t, err)
-
-	for index := range cluster.Endpoints() {
-		require.NoError(t, cluster.Kill(index))
-	}
-	other := startCluster(t, localcluster.Options{Binary: binary, NodeCount: 1, BasePort: int(netip.MustParseAddrPort(address).Port())})
-	putContext, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	_, err = store.Put(putContext, "seat", []byte("second"), client.IfAbsent())
-	require.Error(t, err)
-	other.run("get", "seat").RequireFailure(t, exitNotFound, "")
 }

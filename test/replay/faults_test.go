@@ -47,11 +47,9 @@ func (r *run) injectFault() {
 	case "inbound partition":
 		r.checkSteps(c.BlockInbound(index), waitForDowntime(), c.Heal())
 	case "slow node":
-		if !r.hasOldRelease {
-			undo, err := c.SlowDown(index, chooseOne(localcluster.Slowdown{SendDelay: 80 * time.Millisecond},
-				localcluster.Slowdown{LogSyncDelay: 150 * time.Millisecond}, localcluster.Slowdown{LossRate: 0.1}))
-			r.checkSteps(err, waitForDowntime(), waitForDowntime(), undo())
-		}
+		undo, err := c.SlowDown(index, chooseOne(localcluster.Slowdown{SendDelay: 80 * time.Millisecond},
+			localcluster.Slowdown{LogSyncDelay: 150 * time.Millisecond}, localcluster.Slowdown{LossRate: 0.1}))
+		r.checkSteps(err, waitForDowntime(), waitForDowntime(), undo())
 	case "old disk":
 		r.checkSteps(c.Kill(oldDiskIndex), r.swapDisk(), r.restartNode(oldDiskIndex))
 	case "kill all":

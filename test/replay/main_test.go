@@ -29,20 +29,18 @@ var (
 )
 
 const (
-	nodeCount      = 5
-	workerCount    = 192
-	releasedCommit = "7744f2b"
+	nodeCount   = 5
+	workerCount = 192
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
 type run struct {
-	t             *testing.T
-	cluster       *localcluster.Cluster
-	clients       []*client.Client
-	unaryClients  []pb.KVClient
-	start         time.Time
-	hasOldRelease bool
+	t            *testing.T
+	cluster      *localcluster.Cluster
+	clients      []*client.Client
+	unaryClients []pb.KVClient
+	start        time.Time
 
 	lastWriteID, childCount atomic.Int64
 	histories               [partitionCount]partitionHistory
@@ -78,17 +76,15 @@ func TestRandomFaults(t *testing.T) {
 func TestRollingUpgrade(t *testing.T) {
 	skipWithoutDuration(t)
 	// The fifth argument of a node is its data directory.
-	selector := fmt.Sprintf(`[ -e "$5.upgraded" ] || exec '%s' "$@"`, harness.BuildRelease(t, releasedCommit))
+	selector := fmt.Sprintf(`[ -e "$5.upgraded" ] || exec '%s' "$@"`, harness.BuildRelease(t, harness.PreviousRelease))
 	r := startRun(t, localcluster.Options{Binary: harness.WrapBinary(t, selector), NodeArguments: []string{"--disk-throttle", "16MB"}})
-	r.hasOldRelease = true
 	upgradedCount := 0
 	r.recordAndCheck(func() {
-		if r.injectFault(); r.hasOldRelease && time.Since(r.start) > *duration*time.Duration(upgradedCount+1)/(2*nodeCount) {
+		if r.injectFault(); upgradedCount < nodeCount && time.Since(r.start) > *duration*time.Duration(upgradedCount+1)/(2*nodeCount) {
 			r.logEvent("upgrade", upgradedCount)
 			r.checkSteps(os.WriteFile(r.cluster.NodeDirectory(upgradedCount)+".upgraded", nil, 0o600),
 				r.cluster.Stop(upgradedCount), r.restartNode(upgradedCount))
 			upgradedCount++
-			r.hasOldRelease = upgradedCount < nodeCount
 		}
 	})
 }

@@ -31,9 +31,6 @@ type incarnation struct {
 
 // Send implements node.Network.
 func (i *incarnation) Send(to ids.NodeID, message *peerpb.Message) bool {
-	if i.machine.MaxClusterVersion < ids.ClusterVersion2 {
-		message.DiskEpoch, message.MemberEpochs = 0, nil
-	}
 	return i.machine.cluster.Network.send(i, to, message)
 }
 

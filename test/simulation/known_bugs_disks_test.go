@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -72,44 +71,4 @@ func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {
 	s.RunFor(maxLinkDelay) // A packet that is in flight would reach the next process.
 	s.leader.Start()
 	s.expectLostWrite("LIMIT-3", s.leader)
-}
-
-func TestKnownBugReplicaAddedByEarlierReleaseAcceptsOldCopy(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
-	s.Network.Drop(func(p *Packet) bool { // s.leader and s.other relay no epochs, like 729ebc2.
-		if p.From == s.leader || p.From == s.other {
-			message := p.Message.CloneVT()
-			message.MemberEpochs = nil
-			p.data, _ = message.MarshalVT() // cannot fail
-		}
-		return false
-	})
-	returnToOriginal := s.follower.Migrate()
-	s.Network.Block(s.follower, s.spare)
-	s.follower.Start()
-	s.waitForRecovery(s.follower, s.parentID)
-	s.moveReplica(s.parentID, s.other, s.spare)
-	s.waitForParentDeletion(s.other)
-	s.other.Kill()
-	s.loseWriteOfFollower(s.spare, returnToOriginal)
-	s.expectLostWrite("LIMIT-3", s.spare)
-}
-
-func TestKnownBugMajorityOfEarlierReleaseAcceptsOldCopy(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withFirstClusterVersion})
-	s.installReleases(ids.MaxClusterVersion, s.leader)
-	s.changeCopiesOfEarlierRelease()
-	s.expectLostWrite("LOSS-9", s.other)
-}
-
-func TestKnownBugUncorrectedEpochOfShardMemberStopsRepair(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
-	s.shareSystemShard()
-	s.storeEpochFromBeforeRollback()
-	isApplied := s.writeDuringRepair()
-	reason := s.findUnavailableReason(s.leader, s.parentID)
-	s.other.Start()
-	s.put(leftKey, "2")
-	s.Check()
-	knownbugs.ExpectFailure(t, "HANG-15", !isApplied, fmt.Sprintf("with two intact voters, the shard reports %q", reason))
 }

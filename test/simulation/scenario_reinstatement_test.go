@@ -180,7 +180,6 @@ func TestReinstatedParentDoesNotAppointOldCopyAgain(t *testing.T) {
 		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, s.parentID))
 		s.Network.Heal()
 		s.RunFor(5 * time.Second)
-		s.Equal(1, s.failpointCounts[s.leader]["cutover.record.after"])
 		s.requireValuesOnEachMachine(split)
 	}, withFirstClusterVersion, withNodeCount(2))
 }

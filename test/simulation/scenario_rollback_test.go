@@ -6,11 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -56,82 +53,22 @@ func (s *scenario) editIdentity(m *Machine, version ids.ClusterVersion, edit fun
 	s.WaitUntil("the log is closed", func() bool { return isClosed })
 }
 
-func TestEarlierReleaseOnPreUpgradeCopyElectsNoLeader(t *testing.T) {
-	runScenarios(t, map[string]bool{"version 1": false, "version 2": true}, func(s *scenario, isVersionRaised bool) {
-		returnToOriginal := s.follower.Migrate()
-		s.follower.Start()
-		s.installReleases(ids.MaxClusterVersion, s.Machines...)
-		if isVersionRaised {
-			s.raiseClusterVersion()
-		}
-		s.Network.Isolate(s.other)
-		s.executeThrough(s.leader, NewPut(leftKey, "1"))
-		s.leader.Kill()
-
-		// The earlier release ignores the directory's version, and its own detector confirms the copy.
-		s.Network.Drop(func(packet *Packet) bool {
-			return packet.Message.Directory != nil && packet.To.MaxClusterVersion == ids.ClusterVersion1
+func TestCopyFromBeforeUpgradeElectsNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, version := range []ids.ClusterVersion{ids.ClusterVersion1, ids.ClusterVersion2} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				returnToOriginal := s.follower.Migrate()
+				s.follower.Start()
+				s.installReleases(ids.MaxClusterVersion, s.Machines...)
+				s.loseWriteOfFollower(s.other, func() {
+					returnToOriginal()
+					s.follower.InstallRelease(version)
+				})
+				s.requireReadWaitsForLeader(s.other)
+			}, func(o *Options) { o.InitialVersion = version })
 		})
-		returnToOriginal()
-		s.follower.InstallRelease(ids.ClusterVersion1)
-		s.follower.Start()
-		s.RunFor(100 * time.Millisecond)
-		s.follower.Call(func(n *node.Node) { n.ConfirmDisk() })
-		s.waitForRecovery(s.follower, s.parentID)
-		s.Network.Heal()
-
-		read := s.NewClient().Submit(NewGet(leftKey))
-		s.requireUndecided(read, 5*time.Second)
-		if !isVersionRaised {
-			s.Contains(s.findUnavailableReason(s.other, s.parentID), "has returned to an earlier release")
-		}
-		s.follower.InstallRelease(ids.MaxClusterVersion)
-		s.leader.Start()
-		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
-	}, withFirstClusterVersion)
-}
-
-// changeCopiesOfEarlierRelease has a copy of s.follower's disk acknowledge a write that s.other misses, and starts the original.
-func (s *scenario) changeCopiesOfEarlierRelease() {
-	returnToOriginal := s.follower.Migrate()
-	s.follower.Start()
-	s.waitForRecovery(s.follower, s.parentID)
-	s.loseWriteOfFollower(s.other, returnToOriginal)
-	s.RunFor(100 * time.Millisecond)
-	s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
-}
-
-func TestEarlierReleaseThatChangesCopiesElectsNoLeader(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
-		s.changeCopiesOfEarlierRelease()
-		s.requireReadWaitsForLeader(s.other)
-	}, withFirstClusterVersion)
-}
-
-func TestChildFromSnapshotInheritsGuardAgainstEarlierRelease(t *testing.T) {
-	runScenarios(t, map[string]bool{"confirmed process": false, "old copy": true}, func(s *scenario, changesCopies bool) {
-		s.installReleases(ids.MaxClusterVersion, s.other)
-		s.RunFor(time.Second)
-		s.Network.Isolate(s.other)
-		s.completeSplit()
-		s.waitForParentDeletion(s.leader, s.follower)
-		if !changesCopies {
-			s.leader.Kill()
-			s.Network.Heal()
-			s.put(leftKey, "1")
-			return
-		}
-		returnToOriginal := s.follower.Migrate()
-		s.follower.Start()
-		s.RunFor(time.Second)
-		s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // The isolated voter cannot answer.
-		s.loseWriteOfFollower(s.other, returnToOriginal)
-		s.RunFor(100 * time.Millisecond)
-		s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
-		s.WaitUntil("a snapshot creates the child", func() bool { return s.countSnapshots(s.other) > 0 })
-		s.requireReadWaitsForLeader(s.other)
-	}, withFirstClusterVersion)
+	}
 }
 
 // migrateLeader lets a copy of s.leader's disk lead the parent. startOriginal leaves the original running and isolated.
@@ -145,8 +82,6 @@ func (s *scenario) migrateLeader() (startOriginal func()) {
 		returnToOriginal()
 		s.Network.Isolate(s.leader)
 		s.leader.Start()
-		s.RunFor(100 * time.Millisecond)
-		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
 	}
 }
 
@@ -161,7 +96,7 @@ func (s *scenario) requireValuesOnEachMachine(split *pb.Split) {
 	}
 }
 
-func TestOldCopyOfEarlierReleaseIsNotAppointedAgain(t *testing.T) {
+func TestOldCopyIsNotAppointedAgain(t *testing.T) {
 	runScenarios(t, map[string]bool{"log comparison": false, "recovery": true}, func(s *scenario, restartsFollower bool) {
 		s.installReleases(ids.MaxClusterVersion, s.follower, s.other)
 		startOriginal := s.migrateLeader()
@@ -254,7 +189,7 @@ func TestOldCopyIsNotAppointedBesideChildrenFromSnapshots(t *testing.T) {
 	}
 }
 
-func TestCutoverCommitsAfterPowerLossOfMajorityOfEarlierRelease(t *testing.T) {
+func TestCutoverCommitsAfterPowerLossOfMajorityDuringUpgrade(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.installReleases(ids.MaxClusterVersion, s.leader)
 		split, release := s.prepareSplit()
@@ -266,30 +201,6 @@ func TestCutoverCommitsAfterPowerLossOfMajorityOfEarlierRelease(t *testing.T) {
 		s.startAll()
 		s.waitForChildren(split)
 		s.put(leftKey, "1")
-	}, withFirstClusterVersion)
-}
-
-func TestCutoverThatFollowsLogComparisonCommitsWithEarlierRelease(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
-		split, release := s.prepareSplit()
-		s.Network.Drop(matchShards(s.parentID).from(s.other).and(isRaftMessage))
-		preVotes := s.dropRaftMessages(s.follower, raftpb.MsgPreVote)
-		s.follower.InstallRelease(ids.ClusterVersion1)
-		// The election ends just after a query of the guard, so the cutover precedes the guard's next entry.
-		votes := s.Network.Hold(matchShards(s.parentID).ofType(raftpb.MsgVoteResp))
-		s.WaitUntil("the follower votes", func() bool { return len(votes.Packets) > 0 })
-		s.packets = nil
-		s.waitForPacket("the guard sends a query", matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
-			return p.Message.Replica.RecoveryQuery != nil
-		}))
-		s.other.Kill()
-		votes.Release()
-		release()
-		s.waitForFailpoint(s.leader, "cutover.record.after")
-		preVotes.Release()
-		s.other.Start()
-		s.waitForChildren(split)
 	}, withFirstClusterVersion)
 }
 
@@ -355,7 +266,7 @@ func TestVoterThatMissedEndOfJointConsensusDoesNotCountOldCopy(t *testing.T) {
 	}, withFirstClusterVersion, withNodeCount(2))
 }
 
-func TestRecoveringMajorityCatchesUpFromEarlierRelease(t *testing.T) {
+func TestRecoveringMajorityCatchesUpFromDowngradedLeader(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.installReleases(ids.MaxClusterVersion, s.Machines...)
 		s.installReleases(ids.ClusterVersion1, s.leader)
@@ -381,79 +292,6 @@ func TestFirstUpgradedNodeWithLongestLogIsElectedAfterPowerLoss(t *testing.T) {
 		s.Network.Heal()
 		s.startAll()
 		s.put(leftKey, "2")
-	}, withFirstClusterVersion)
-}
-
-func TestOldCopyOfEarlierReleaseDoesNotCountWhileThirdVoterHasLongestLog(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
-		s.changeCopiesOfEarlierRelease()
-		raftMessages := s.Network.Drop(func(packet *Packet) bool { return packet.From == s.leader && packet.Message.Replica.GetRaft() != nil })
-		s.leader.Start()
-		read := s.NewClient().Submit(NewGet(leftKey))
-		s.requireUndecided(read, 5*time.Second)
-		raftMessages.Release()
-		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
-	}, withFirstClusterVersion)
-}
-
-func TestNodeReportsUncountedVoterOfEarlierRelease(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.installReleases(ids.MaxClusterVersion, s.other)
-		replies := s.Network.Drop(func(packet *Packet) bool {
-			return packet.To == s.other && packet.Message.Replica.GetRecoveryReply() != nil
-		})
-		s.installReleases(ids.ClusterVersion1, s.follower)
-		s.RunFor(time.Second)
-		s.Contains(s.findUnavailableReason(s.other, s.parentID), "may run an earlier release")
-		replies.Release()
-		s.waitForRecovery(s.other, s.parentID)
-		s.leader.Kill()
-		s.put(leftKey, "1")
-	}, withFirstClusterVersion)
-}
-
-func TestVoterThatMissedMoveToEarlierReleaseCountsIt(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.emptySpareNode()
-		s.installReleases(ids.MaxClusterVersion, s.leader, s.follower, s.other)
-		s.RunFor(2 * time.Second)
-		s.Network.Isolate(s.follower)
-		s.moveReplica(s.parentID, s.other, s.spare)
-		s.waitForParentDeletion(s.other)
-		s.leader.Kill()
-		s.Network.Heal()
-		s.put(leftKey, "1")
-	}, withFirstClusterVersion, withNodeCount(4))
-}
-
-func TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved(t *testing.T) {
-	runScenarios(t, nameVariants("leader restarts", "follower restarts", "both restart"), func(s *scenario, variant string) {
-		s.installReleases(ids.MaxClusterVersion, s.Machines...)
-		s.installReleases(ids.ClusterVersion1, s.follower)
-		survivor, failed := s.leader, s.other
-		if variant == "follower restarts" {
-			survivor, failed = failed, survivor
-		}
-		if variant == "both restart" {
-			failed.InstallRelease(ids.MaxClusterVersion)
-		}
-		s.installReleases(ids.MaxClusterVersion, survivor)
-		s.RunFor(time.Second)
-		failed.Kill()
-		s.put(leftKey, "1")
-	}, withFirstClusterVersion)
-}
-
-func TestConfirmDiskCountsRolledBackNode(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.installReleases(ids.MaxClusterVersion, s.Machines...)
-		s.installReleases(ids.ClusterVersion1, s.follower)
-		s.other.Kill()
-		s.leader.InstallRelease(ids.MaxClusterVersion)
-		s.RunFor(2 * time.Second)
-		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() })
-		s.put(leftKey, "1")
 	}, withFirstClusterVersion)
 }
 
@@ -506,9 +344,7 @@ func TestUpgradeDropsEpochsOfNodesThatShareNoShard(t *testing.T) {
 		s.WaitUntil("the replica has returned", func() bool { return len(s.listStores(s.spare, s.parentID)) == 0 })
 		countEpochs := func() (epochCount int) {
 			for _, m := range s.Machines {
-				records, err := catalog.Load(s.openLogCopy(m), ids.MaxClusterVersion)
-				s.NoError(err)
-				epochCount += len(records.Identity().PeerEpochs)
+				epochCount += len(s.readIdentity(m).PeerEpochs)
 			}
 			return epochCount
 		}
@@ -528,27 +364,6 @@ func TestFailedNodeKeepsRollbackPossible(t *testing.T) {
 		s.SetAutomation(true)
 		s.requireNoUpgrade()
 	}, withFirstClusterVersion)
-}
-
-func TestSoleVoterConsultsNodesOfEarlierRelease(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.Network.Drop(func(packet *Packet) bool { return packet.Message.DescriptorQuery != nil })
-		joiner := s.AddMachine()
-		joiner.InstallRelease(ids.ClusterVersion1)
-		joiner.Start()
-		s.RunFor(3 * time.Second)
-		backup := s.leader.Disk.Clone()
-		s.leader.InstallRelease(ids.MaxClusterVersion)
-		s.requireValue(leftKey, "")
-
-		s.growFromOneNode()
-		s.leader.RestoreDisk(backup)
-		replicaMessages := s.Network.Drop(func(packet *Packet) bool { return packet.To == s.leader && packet.Message.Replica != nil })
-		s.leader.Start()
-		s.False(s.RunUntil(func() bool { return s.getLeaderStatus(s.leader, s.parentID) != nil }, 3*time.Second))
-		replicaMessages.Release()
-		s.requireValue(leftKey, "1")
-	}, withFirstClusterVersion, withNodeCount(1))
 }
 
 func (s *scenario) emptySpareNode() {
@@ -606,4 +421,46 @@ func TestEpochFromBeforeRollbackDoesNotStopRepair(t *testing.T) {
 		prepare(s)
 		s.True(s.writeDuringRepair(), s.findUnavailableReason(s.leader, s.parentID))
 	}, withNodeCount(4))
+}
+
+func TestEpochThatEarlierReleaseStoredRefusesOldCopyOfMember(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		returnToOriginal := s.follower.Migrate()
+		s.follower.Start()
+		s.waitForRecovery(s.follower, s.parentID)
+		s.loseWriteOfFollower(s.other, func() {
+			s.other.Kill()
+			s.editIdentity(s.other, ids.MaxClusterVersion, func(identity *statepb.Identity) {
+				for _, entry := range identity.PeerEpochs {
+					entry.IsMonotonic = false
+				}
+			})
+			s.other.Start()
+			returnToOriginal()
+		})
+		s.requireReadWaitsForLeader(s.other)
+	})
+}
+
+// The stored epoch is above the one that its peer announces, and the two share a shard.
+func TestUpgradeWithAllNodesStoppedCorrectsEpochFromBeforeRollback(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.shareSystemShard()
+		for _, m := range s.Machines {
+			m.Kill()
+			m.InstallRelease(ids.MaxClusterVersion)
+		}
+		s.storeEpochFromBeforeRollback()
+		s.startAll()
+		s.raiseClusterVersion()
+		s.waitForRecovery(s.leader, s.parentID)
+		s.Greater(s.readIdentity(s.leader).DiskEpoch, uint64(1<<63))
+		s.True(s.writeDuringRepair(), s.findUnavailableReason(s.leader, s.parentID))
+	}, withNodeCount(4), func(o *Options) { o.InitialVersion = ids.ClusterVersion2 })
+}
+
+func (s *scenario) readIdentity(m *Machine) *statepb.Identity {
+	records, err := catalog.Load(s.openLogCopy(m), ids.MaxClusterVersion)
+	s.NoError(err)
+	return records.Identity()
 }

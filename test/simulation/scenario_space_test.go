@@ -13,7 +13,6 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestSweepsKeepUpWithRowsThatKeepExpiring(t *testing.T) {
@@ -297,24 +296,4 @@ func TestTablesOfACaptureAreNotReclaimable(t *testing.T) {
 		s.NoError(err)
 		s.WaitUntil("the store is deleted", func() bool { return len(s.listStores(s.follower, s.parentID)) == 0 })
 	}, withShortLog, withTinyReserve)
-}
-
-// 729ebc2 offers the size of its compressed tables, and sends the rows uncompressed if its disk is idle.
-func TestKnownBugUncompressedSnapshotExceedsItsEstimate(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withShortLog, withTinyReserve})
-	s.putLargeRows()
-	s.Network.Drop(func(p *Packet) bool {
-		if offer := p.Message.Snapshot.GetOffer(); offer != nil {
-			offer.EstimatedBytes = min(offer.EstimatedBytes, freeBytesBelowSnapshot/2)
-		}
-		return false
-	})
-	offers, releaseDisk := s.holdOfferThatDoesNotFit()
-	defer releaseDisk()
-	offers.Release()
-	oldStore := s.listStores(s.follower, s.parentID)[0]
-	s.RunFor(10 * time.Second)
-	state, hasOldStore := s.readCatalogState(s.follower, s.parentID), slices.Contains(s.listStores(s.follower, s.parentID), oldStore)
-	knownbugs.ExpectFailure(t, "HANG-40", state != statepb.Catalog_STATE_ACTIVE || hasOldStore,
-		fmt.Sprintf("a follower with space for twice the estimate is in %v; it has its old store: %t", state, hasOldStore))
 }

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"fmt"
-	"syscall"
 	"testing"
 	"time"
 
@@ -70,16 +68,4 @@ func TestRebuiltReplicaIsListedAsUnavailableUntilItVotes(t *testing.T) {
 		filter.Release()
 		s.WaitUntil("the replica votes", isOmitted)
 	})
-}
-
-func TestUnstartedChildIsListedAsUnavailableDuringUpgrade(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		split := s.killAllBeforeFirstFlushes()
-		s.follower.MaxClusterVersion = ids.ClusterVersion2
-		clearErrors := s.injectErrors(fmt.Sprintf("^mkdir .*/%d-0", split.RightId), syscall.EIO, s.follower)
-		s.startAll()
-		s.waitForLeader(split.RightId, s.leader, s.other)
-		s.NotEmpty(s.findUnavailableReason(s.follower, split.RightId))
-		clearErrors()
-	}, withFirstClusterVersion)
 }

@@ -110,7 +110,7 @@ func (s *connectionSet) sendAttempt(k *call) {
 		c.After(connectionPollInterval, k.sendAttempt)
 		if query := s.TakeRouteQuery(c.Elapsed()); query != nil {
 			s.client.startCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout,
-				func(result *pb.Response) { s.EndRouteQuery(result, c.Elapsed()) })
+				func(*pb.Response) { s.EndRouteQuery(c.Elapsed()) })
 		}
 		return
 	}

@@ -71,7 +71,7 @@ func (n *fakeNode) restart(joinAddresses ...string) {
 	n.isCrashing.Store(false)
 	n.Service, err = Open(Options{
 		Member: n, Dial: dialPlaintext, Logger: slog.New(slog.DiscardHandler),
-		DataDirectory: n.directory, Self: &pb.Node{Address: n.address}, JoinAddresses: joinAddresses,
+		DataDirectory: n.directory, Self: &pb.Node{Address: n.address, RestoresConflictValues: true}, JoinAddresses: joinAddresses,
 	})
 	require.NoError(n.t, err)
 	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

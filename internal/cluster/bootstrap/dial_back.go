@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -40,8 +39,6 @@ func (s *Service) CheckAddress(ctx context.Context, listMembers func() []*pb.Nod
 			continue
 		}
 		switch response, err := s.requestDialBack(ctx, others[rand.N(len(others))]); {
-		case status.Code(err) == codes.Unimplemented && !hasFailed:
-			report("") // A release of version 1 cannot check, and no member may run another.
 		case err != nil: // That says nothing about this node's address.
 		case response.Failure == "":
 			report("")

@@ -18,6 +18,7 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // Inits that have each reserved some of the other's founders try again after a random delay.
@@ -115,6 +116,11 @@ func (s *Service) describeAll(
 			return nil, err
 		}
 		return nil, status.Errorf(codes.Unavailable, "every founding node must answer: %s", status.Convert(err).Message())
+	}
+	for _, description := range all.Descriptions {
+		if err := rpc.CheckNodeRelease(description.Node); err != nil {
+			return nil, err
+		}
 	}
 	return all.Descriptions, nil
 }

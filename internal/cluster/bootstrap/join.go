@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,10 @@ func (s *Service) tryJoin(ctx context.Context, address string, request *formatio
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
+	description, err := identifyNode(ctx, s.options.Dial, address)
+	if err := cmp.Or(err, rpc.CheckNodeRelease(description.GetNode())); err != nil {
+		return err
+	}
 	response, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Join, request)
 	if err != nil {
 		return err

@@ -24,12 +24,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // Member is the node that a Service brings into a cluster.
@@ -180,7 +182,7 @@ func (s *Service) Describe(ctx context.Context, request *formationpb.DescribeReq
 }
 
 // Found implements formationpb.FormationServer. It only stores the plan; Complete creates the replicas.
-func (s *Service) Found(_ context.Context, founding *formationpb.Founding) (*formationpb.FoundResponse, error) {
+func (s *Service) Found(ctx context.Context, founding *formationpb.Founding) (*formationpb.FoundResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	record := s.record.Load()
@@ -192,8 +194,18 @@ func (s *Service) Found(_ context.Context, founding *formationpb.Founding) (*for
 	case record.ClusterId != "":
 		return &formationpb.FoundResponse{}, nil
 	}
-	if _, err := decodePlan(founding); err != nil {
+	plan, err := decodePlan(founding)
+	if err != nil {
 		return nil, err
+	}
+	// A caller with a release number has checked the founders, which may have been upgraded since the plan was made.
+	if caller, _ := metadata.FromIncomingContext(ctx); rpc.DecodeRelease(caller) == 0 {
+		for _, founder := range plan.GetNodes() {
+			// The plan of an unsupported release lacks what CheckNodeRelease reads, for every founder.
+			if err := rpc.CheckNodeRelease(founder); err != nil && founder.Address != s.options.Self.Address {
+				return nil, err
+			}
+		}
 	}
 	return &formationpb.FoundResponse{}, s.saveCluster(founding.ClusterId, founding)
 }
@@ -239,6 +251,9 @@ func (s *Service) Complete(_ context.Context, request *formationpb.CompleteReque
 
 // Join implements formationpb.FormationServer.
 func (s *Service) Join(ctx context.Context, request *formationpb.JoinRequest) (*formationpb.JoinResponse, error) {
+	if err := rpc.CheckNodeRelease(request.Node); err != nil {
+		return nil, err
+	}
 	record := s.record.Load()
 	switch {
 	case record.ClusterId == "":

@@ -202,9 +202,6 @@ func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.li
 // IsNodeRemoved reports whether the registry, as this node knows it, marks id as removed.
 func (s *Service) IsNodeRemoved(id ids.NodeID) bool { return s.cache.addresses.isRemoved(id) }
 
-// IsNodeDead reports whether the registry, as this node knows it, marks id as dead.
-func (s *Service) IsNodeDead(id ids.NodeID) bool { return s.cache.addresses.getEntry(id).GetIsDead() }
-
 // ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join that has reached this process, no disk has stored.
 func (s *Service) ListPossibleMembers() []*pb.Node {
 	return s.cache.addresses.selectNodes(func(entry *directorypb.Entry) bool {

@@ -95,7 +95,7 @@ func collectReplicas(out emitter, stats node.Stats, load *pb.NodeLoad, unavailab
 	out.emitGauge("leaders", "Shards that this node leads.", float64(load.LeaderCount))
 	out.emitGauge("leaderless_replicas", "Replicas that know no leader, or lead without a reachable majority.",
 		float64(stats.LeaderlessCount))
-	out.emitGauge("unavailable_replicas", "Replicas that are recovering or damaged, lack space for a snapshot, or do not count a voter of an earlier release yet.",
+	out.emitGauge("unavailable_replicas", "Replicas that are recovering or damaged, or lack space for a snapshot.",
 		float64(unavailableCount))
 	collectHealth(out, stats.Leaders, load)
 	out.emitGauge("splitting_replicas", "Replicas in a running split.", float64(stats.SplittingCount))

@@ -72,18 +72,6 @@ func (g *Gateway) receiveCommand(message *peerpb.Forward, done func(*peerpb.Comm
 	}
 }
 
-// QueryDescriptor asks node, and not the leader, for its descriptor of shard. onReply
-// does not run if the reply is lost, or if node knows the shard as split, or not at all.
-func (g *Gateway) QueryDescriptor(node ids.NodeID, shard ids.ShardID, onReply func(*pb.Shard)) {
-	g.forwarder.send(&forward{node: node, onResult: func(result *peerpb.CommandResult) {
-		if descriptor := result.GetStatus().GetRoute().GetShard(); descriptor != nil {
-			onReply(descriptor)
-		}
-	}}, &peerpb.Forward{Command: &peerpb.Command{
-		ShardId: uint64(shard), Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}},
-	}})
-}
-
 func (g *Gateway) attemptCommand(
 	command *peerpb.Command, deadline time.Duration, rejectionCount int, done func(*peerpb.CommandResult),
 ) {

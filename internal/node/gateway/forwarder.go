@@ -37,8 +37,6 @@ type forwarder struct {
 	lastID  uint64 // starts at random, so that a reply to an earlier process matches nothing
 	pending map[uint64]*forward
 	peers   map[ids.NodeID]*forwardPeer
-	// probedNodes maps each probeID to its peer.
-	probedNodes map[uint64]ids.NodeID
 }
 
 type forwardPeer struct {
@@ -50,14 +48,11 @@ type forwardPeer struct {
 	nextProbeTime           time.Duration
 	// silenceProbeTime is when checkSilence last asked for a reply.
 	silenceProbeTime time.Duration
-	// probeID is the ID of every forward of requestReply.
-	probeID uint64
 }
 
 func (f *forwarder) getPeerLocked(node ids.NodeID) *forwardPeer {
 	if f.peers[node] == nil {
-		f.lastID++
-		f.peers[node], f.probedNodes[f.lastID] = &forwardPeer{unanswered: f.gateway.Queues.NewAccount(), probeID: f.lastID}, node
+		f.peers[node] = &forwardPeer{unanswered: f.gateway.Queues.NewAccount()}
 	}
 	return f.peers[node]
 }
@@ -145,9 +140,6 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	f.mu.Lock()
 	pending := f.pending[reply.Id]
 	if pending == nil {
-		if node, isProbe := f.probedNodes[reply.Id]; isProbe {
-			f.recordReplyLocked(node, reply)
-		}
 		f.mu.Unlock()
 		return
 	}
@@ -232,16 +224,8 @@ func (f *forwarder) probeSuspect(node ids.NodeID, now time.Duration) {
 	}
 	f.mu.Unlock()
 	if isDue {
-		f.requestReply(node)
+		f.gateway.requestReply(node)
 	}
-}
-
-// requestReply forwards an empty request, which every release rejects at once. Cluster version 1 ignores a ForwardProbe.
-func (f *forwarder) requestReply(node ids.NodeID) {
-	f.mu.Lock()
-	id := f.getPeerLocked(node).probeID
-	f.mu.Unlock()
-	f.gateway.Send(node, &peerpb.Message{Forward: &peerpb.Forward{Id: id, Requests: []*pb.Request{{}}}})
 }
 
 // expireIfSuspicious follows a new route, which may depose a silent node.
@@ -291,7 +275,7 @@ func (f *forwarder) expire() {
 		f.gateway.queryRoute(query)
 	}
 	for _, node := range silent {
-		f.requestReply(node)
+		f.gateway.requestReply(node)
 	}
 }
 

@@ -47,15 +47,14 @@ func TestSearchLeavesSilentMember(t *testing.T) {
 	require.True(t, f.takeMessage(1).Forward.Requests[0].WriteID().InDoubt)
 }
 
-func TestSuspectLeaderNeedNotKnowForwardProbes(t *testing.T) {
+func TestReplyToProbeEndsSuspicionOfLeader(t *testing.T) {
 	f := newFixture(t)
 	f.submit(newPut(10, "a"))
 	f.takeMessage(1)
 	f.tickAfter(2 * silenceTimeout)
 	f.NotifyPeerDown(1)
 	for _, probe := range f.probes {
-		require.Error(t, probe.Forward.Requests[0].Validate(), "a probe must wait for no leader")
-		f.answer(probe.Message, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED})
+		f.ReceiveReply(&peerpb.ForwardReply{Probe: &peerpb.ForwardProbe{SentNanos: probe.Forward.Probe.SentNanos, NodeId: uint64(probe.to)}})
 	}
 	f.submit(newPut(11, "a"))
 	f.takeMessage(1)

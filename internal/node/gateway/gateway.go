@@ -87,7 +87,7 @@ func New(options Options) *Gateway {
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1,
-		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer), probedNodes: make(map[uint64]ids.NodeID),
+		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),
 	}
 	options.Relays.SendProbe = g.sendProbe
 	g.Advisor = relay.New(options.Relays)

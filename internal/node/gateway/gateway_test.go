@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 			}
 			if len(message.Forward.GetRequests()) > 0 && message.Forward.Id == routeQueryID {
 				f.routeQueryCount++
-			} else if requests := message.Forward.GetRequests(); len(requests) == 1 && requests[0].SizeVT() == 0 {
+			} else if message.Forward.GetProbe().GetSentNanos() < 0 {
 				f.probes = append(f.probes, sentMessage{to, message})
 			} else if message.Forward.GetProbe() == nil {
 				f.sent = append(f.sent, sentMessage{to, message})

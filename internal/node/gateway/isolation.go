@@ -40,7 +40,7 @@ func (g *Gateway) checkSilence(node ids.NodeID, now time.Duration) time.Duration
 	duration := now - peer.silenceProbeTime
 	g.forwarder.mu.Unlock()
 	if isDue {
-		g.forwarder.requestReply(node)
+		g.requestReply(node)
 	}
 	return duration
 }

@@ -35,10 +35,13 @@ func (g *Gateway) attachAdvice(route *pb.Route, calls []replica.Call) {
 	}
 }
 
-// sendProbe takes the path of forwarded requests, in both directions. A node of cluster version 1 ignores it.
+// sendProbe takes the path of forwarded requests, in both directions.
 func (g *Gateway) sendProbe(to ids.NodeID, sentAt time.Duration) {
 	g.Send(to, &peerpb.Message{Forward: &peerpb.Forward{Probe: &peerpb.ForwardProbe{SentNanos: int64(sentAt)}}})
 }
+
+// requestReply sends a probe whose time, being negative, the Advisor ignores.
+func (g *Gateway) requestReply(node ids.NodeID) { g.sendProbe(node, -1) }
 
 func (g *Gateway) answerProbe(from ids.NodeID, probe *peerpb.ForwardProbe) {
 	g.replies.send(from, &peerpb.ForwardReply{Probe: &peerpb.ForwardProbe{

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -48,9 +46,6 @@ var ErrDetectorInUse = errors.New("another process on this machine runs the same
 // detectorFormat is hashed into the stamp, so a file of any other format, older
 // or newer, reads as unknown, which is always safe.
 const detectorFormat = "splitkv rollback detector 2\x00"
-
-// format1DigestBytes of the digest of a data directory's path name its file of format 1.
-const format1DigestBytes = 12
 
 // detectorRecord starts a rollback detector file, in native byte order. The
 // absolute path of the data directory that used it last follows.
@@ -94,7 +89,6 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 	if err != nil {
 		return nil, err
 	}
-	invalidateFormat1Detectors()
 	// A directory may be absent only while it is restored, and its peer must outlast that.
 	removeDetectors(dataDirectory, false)
 	mapping, err := mapDetectorFile(file.Name(), dataDirectory)
@@ -107,8 +101,7 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 		record: (*detectorRecord)(unsafe.Pointer(&mapping[0])),
 		stamp:  binary.LittleEndian.Uint64(digest[:]) | 1,
 	}
-	format1Path := getFormat1DetectorPath(dataDirectory)
-	epoch, _, isKnown := d.Load()
+	_, _, isKnown := d.Load()
 	if err := d.positions.open(file.Name()+positionsSuffix, isKnown); err != nil {
 		return nil, errors.Join(err, os.Remove(file.Name()), d.Close())
 	}
@@ -117,31 +110,8 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 	}
 	if !isKnown {
 		d.StorePeer(0)
-	} else if _, err := os.Lstat(format1Path); err == nil {
-		d.Store(epoch, math.MaxUint64) // An earlier release has run here since, to an unknown position.
 	}
-	_ = os.Remove(format1Path) // If it remains, the next start counts as a reboot.
 	return d, nil
-}
-
-// getFormat1DetectorPath returns the file that a release of cluster version 1 uses for an absolute dataDirectory.
-func getFormat1DetectorPath(dataDirectory string) string {
-	digest := sha256.Sum256([]byte(dataDirectory))
-	return formatDetectorPath(fmt.Sprintf("%x", digest[:format1DigestBytes]))
-}
-
-// invalidateFormat1Detectors clears the stamp of every file of format 1. Any of them may
-// confirm a copy of the directory that is about to run, and none names its directory or
-// log. A running process restores the stamp of its own file at its next sync.
-func invalidateFormat1Detectors() {
-	paths, _ := filepath.Glob(formatDetectorPath(strings.Repeat("??", format1DigestBytes)))
-	for _, path := range paths {
-		// The earlier release cannot use a file that this one cannot write.
-		if file, err := openDetectorFile(path, 0); err == nil {
-			_, _ = file.Write(make([]byte, unsafe.Sizeof(detectorRecord{}.stamp)))
-			_ = file.Close()
-		}
-	}
 }
 
 // openDetectorFile refuses links and the files of other users, because all users share the directory.
@@ -200,9 +170,6 @@ func RemoveRollbackDetectors(dataDirectory string) { removeDetectors(dataDirecto
 func removeDetectors(dataDirectory string, isForced bool) {
 	// Each failure below leaves a file of one page until the next reboot.
 	dataDirectory, _ = filepath.Abs(dataDirectory)
-	if isForced {
-		_ = os.Remove(getFormat1DetectorPath(dataDirectory))
-	}
 	paths, _ := filepath.Glob(formatDetectorPath("*"))
 	for _, path := range paths {
 		directory, hasPeer := describeDetectorFile(path)

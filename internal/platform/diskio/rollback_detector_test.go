@@ -3,7 +3,6 @@ package diskio
 import (
 	"bufio"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -135,21 +134,4 @@ func BenchmarkRollbackDetectorStore(b *testing.B) {
 	for position := uint64(0); b.Loop(); position++ {
 		detector.Store(1, position)
 	}
-}
-
-func TestEachReleaseInvalidatesTheDetectorOfTheOther(t *testing.T) {
-	logID, original, upgraded := rand.Uint64(), newDataDirectory(t), newDataDirectory(t)
-	const format1Record = "stamp...epoch...position"
-	require.NoError(t, os.WriteFile(getFormat1DetectorPath(original), []byte(format1Record), 0o600))
-	storeAndClose(t, logID, upgraded, 0)
-	content, err := os.ReadFile(getFormat1DetectorPath(original))
-	require.NoError(t, err)
-	require.Equal(t, append(make([]byte, 8), "epoch...position"...), content)
-
-	detector, err := OpenRollbackDetector(logID, original)
-	require.NoError(t, err)
-	defer detector.Close()
-	epoch, position, _ := detector.Load()
-	require.Equal(t, [3]uint64{1, math.MaxUint64, 3}, [3]uint64{epoch, position, uint64(detector.LoadPeer())})
-	require.NoFileExists(t, getFormat1DetectorPath(original))
 }

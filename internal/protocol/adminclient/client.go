@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -151,10 +152,10 @@ func (c *Client) getExpectedIdentity() rpc.Identity {
 func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	if origin := c.origin; c.pin.GetClusterID() == "" {
 		if err := c.pin.Discover(ctx, origin.options.Endpoints, origin.identifyEndpoint); err != nil {
-			return 0, newUnreachableError(ctx, strings.Split(err.Error(), "\n"))
+			return 0, newUnreachableError(ctx, err)
 		}
 	}
-	var failures []string
+	var failures []error
 	first := int(c.current.Load())
 	for offset := range c.endpoints {
 		index := (first + offset) % len(c.endpoints)
@@ -166,9 +167,9 @@ func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 			c.current.Store(int64(index))
 			return index, nil
 		}
-		failures = append(failures, c.options.Endpoints[index]+": "+err.Error())
+		failures = append(failures, fmt.Errorf("%s: %w", c.options.Endpoints[index], err))
 	}
-	return 0, newUnreachableError(ctx, failures)
+	return 0, newUnreachableError(ctx, errors.Join(failures...))
 }
 
 // findConnectedEndpoint returns the first endpoint to answer that it is not cut off.
@@ -203,15 +204,17 @@ func (c *Client) findConnectedEndpoint(ctx context.Context, fallbackIndex int) i
 	return cutOffIndexes[0]
 }
 
-func newUnreachableError(ctx context.Context, failures []string) error {
+func newUnreachableError(ctx context.Context, failures error) error {
 	if cause := status.FromContextError(ctx.Err()); cause.Code() == codes.Canceled {
 		return cause.Err() // The failures say nothing of the endpoints.
 	}
-	return status.Errorf(codes.Unavailable, "no endpoint is reachable: %s", strings.Join(failures, "; "))
+	if refusal, isRefused := errors.AsType[*rpc.UnsupportedReleaseError](failures); isRefused {
+		return refusal
+	}
+	return status.Errorf(codes.Unavailable, "no endpoint is reachable: %s", strings.ReplaceAll(failures.Error(), "\n", "; "))
 }
 
-// connect checks a new connection here too, because a node of cluster version 1
-// ignores the identity that a call expects.
+// connect checks the release and the identity of the node behind a new connection.
 func (c *Client) connect(ctx context.Context, index int) (isCutOff bool, err error) {
 	endpoint := c.endpoints[index]
 	if endpoint.GetState() == connectivity.Ready && endpoint.isIdentified.Load() {
@@ -229,12 +232,7 @@ func (c *Client) connect(ctx context.Context, index int) (isCutOff bool, err err
 func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout)
 	defer cancel()
-	return IdentifyNode(ctx, c.endpoints[index])
-}
-
-// IdentifyNode asks a node of any release. It returns the zero Identity if the caller's role may not ask.
-func IdentifyNode(ctx context.Context, channel grpc.ClientConnInterface) (rpc.Identity, error) {
-	node, err := getNode(ctx, channel)
+	node, err := getNode(ctx, c.endpoints[index])
 	return getIdentity(node), err
 }
 
@@ -244,7 +242,10 @@ func getNode(ctx context.Context, channel grpc.ClientConnInterface) (*pb.GetNode
 	if IsTransient(err) || status.Code(err) == codes.Canceled {
 		return nil, errors.New(status.Convert(err).Message())
 	}
-	return node, nil
+	if err != nil {
+		return nil, nil
+	}
+	return node, rpc.CheckNodeRelease(node.Node)
 }
 
 func getIdentity(node *pb.GetNodeResponse) rpc.Identity {

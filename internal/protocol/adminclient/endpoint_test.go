@@ -19,7 +19,7 @@ type cutOffNode struct {
 }
 
 func (n cutOffNode) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
-	return &pb.GetNodeResponse{ClusterId: n.clusterID, CutOff: n.clusterID != ""}, nil
+	return &pb.GetNodeResponse{Node: &pb.Node{RestoresConflictValues: true}, ClusterId: n.clusterID, CutOff: n.clusterID != ""}, nil
 }
 
 func (cutOffNode) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {

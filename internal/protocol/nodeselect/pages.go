@@ -17,8 +17,6 @@ const (
 	minPageSize, maxPageSize = 16, 1024
 	// pageRetryDelay follows a page that brought no new route.
 	pageRetryDelay = 100 * time.Millisecond
-	// pagingRetryDelay follows the refusal of a release that serves no pages.
-	pagingRetryDelay = 10 * time.Second
 	// RouteQueryTimeout bounds the call of TakeRouteQuery.
 	RouteQueryTimeout = 10 * time.Second
 )
@@ -35,7 +33,6 @@ type routePager struct {
 	routeUpdateCount uint64
 	pageSize         int
 	nextFetchTime    time.Duration
-	disabledUntil    time.Duration
 }
 
 // admitUnrouted reports whether a request for key is sent without a route.
@@ -43,7 +40,7 @@ func (p *routePager) admitUnrouted(key []byte, now time.Duration) bool {
 	if now >= p.intervalEnd {
 		p.intervalEnd, p.unroutedCount = now+unroutedInterval, 0
 	}
-	if p.unroutedCount < maxUnroutedCount || now < p.disabledUntil {
+	if p.unroutedCount < maxUnroutedCount {
 		return true
 	}
 	if !p.isFetching && now >= p.nextFetchTime {
@@ -53,7 +50,7 @@ func (p *routePager) admitUnrouted(key []byte, now time.Duration) bool {
 }
 
 // TakeRouteQuery returns the request that a call for which Choose has just
-// returned nil waits for, or nil. Its result must go to EndRouteQuery.
+// returned nil waits for, or nil. EndRouteQuery must follow.
 func (s *Selector) TakeRouteQuery(now time.Duration) *pb.Request {
 	p := &s.pages
 	if p.missingKey == nil {
@@ -72,13 +69,11 @@ func (s *Selector) TakeRouteQuery(now time.Duration) *pb.Request {
 	return &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: gap.Start, End: gap.End, Limit: uint32(p.pageSize)}}
 }
 
-// EndRouteQuery takes the final result of TakeRouteQuery's request.
-func (s *Selector) EndRouteQuery(result *pb.Response, now time.Duration) {
+// EndRouteQuery follows the end of TakeRouteQuery's request.
+func (s *Selector) EndRouteQuery(now time.Duration) {
 	p := &s.pages
 	p.isFetching, p.nextFetchTime = false, now
-	if result.Failure.GetReason() == pb.Failure_REASON_INVALID {
-		p.disabledUntil = now + pagingRetryDelay
-	} else if s.RouteUpdateCount.Load() == p.routeUpdateCount {
+	if s.RouteUpdateCount.Load() == p.routeUpdateCount {
 		p.nextFetchTime, p.pageSize = now+pageRetryDelay, 0
 	}
 }

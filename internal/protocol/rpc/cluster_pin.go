@@ -9,8 +9,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 const (
@@ -27,13 +25,11 @@ const (
 type ClusterPin struct {
 	mutex     sync.Mutex
 	clusterID string
-	// requiresIdentity is false while the cluster may have nodes that report none.
-	requiresIdentity bool
 }
 
 // NewClusterPin returns a pin of clusterID, or, if that is empty, of the cluster that Discover finds.
 func NewClusterPin(clusterID string) *ClusterPin {
-	return &ClusterPin{clusterID: clusterID, requiresIdentity: clusterID != ""}
+	return &ClusterPin{clusterID: clusterID}
 }
 
 // GetClusterID returns "" until a cluster is pinned.
@@ -51,11 +47,7 @@ func (p *ClusterPin) Admit(reached Identity) error {
 	if err := reached.CheckExpected(Identity{ClusterID: p.clusterID}); err != nil {
 		return err
 	}
-	if reached.ClusterID == "" && p.requiresIdentity {
-		return fmt.Errorf("expected cluster %q, but reached a node whose release does not report its cluster", p.clusterID)
-	}
 	p.clusterID = cmp.Or(p.clusterID, reached.ClusterID)
-	p.requiresIdentity = p.requiresIdentity || reached.ClusterVersion >= ids.ClusterVersion2
 	return nil
 }
 
@@ -107,7 +99,7 @@ func (p *ClusterPin) Discover(
 			if answer.err != nil {
 				votes.failures = append(votes.failures, fmt.Errorf("%s: %w", answer.endpoint, answer.err))
 			} else if votes.add(answer.endpoint, answer.identity) {
-				return p.admitMember(answer.identity)
+				return p.Admit(answer.identity)
 			} else if deadline == nil {
 				deadline = time.After(agreementTimeout)
 			}
@@ -117,14 +109,7 @@ func (p *ClusterPin) Discover(
 		}
 	}
 	identity, err := votes.findOnlyCluster(ctx)
-	return cmp.Or(err, p.admitMember(identity))
-}
-
-func (p *ClusterPin) admitMember(reached Identity) error {
-	if reached.ClusterID == "" {
-		return nil
-	}
-	return p.Admit(reached)
+	return cmp.Or(err, p.Admit(identity))
 }
 
 // endpointVotes collects the answers of Discover.

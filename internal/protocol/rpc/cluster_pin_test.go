@@ -14,7 +14,7 @@ import (
 )
 
 func TestDiscover(t *testing.T) {
-	// An endpoint names its cluster and node; "old" reports neither.
+	// An endpoint names its cluster and node; "new" is in no cluster.
 	identify := func(ctx context.Context, endpoint string) (Identity, error) {
 		switch endpoint {
 		case "down":
@@ -22,7 +22,7 @@ func TestDiscover(t *testing.T) {
 		case "silent":
 			<-ctx.Done()
 			return Identity{}, ctx.Err()
-		case "old":
+		case "new":
 			return Identity{}, nil
 		}
 		return Identity{ClusterID: endpoint[:1], NodeID: ids.NodeID(endpoint[1] - '0')}, nil
@@ -36,8 +36,8 @@ func TestDiscover(t *testing.T) {
 		{endpoints: "b1 b1 a2 a3", expectedID: "a", expectedCallCount: 4},
 		{endpoints: "b1 silent down a2 a3", expectedID: "a", expectedCallCount: 5},
 		{endpoints: "down silent a3", expectedID: "a", expectedCallCount: 3},
-		{endpoints: "old a2 down", expectedID: "a", expectedCallCount: 3},
-		{endpoints: "old old a3", expectedCallCount: 2},
+		{endpoints: "new a2 down", expectedID: "a", expectedCallCount: 3},
+		{endpoints: "new new a3", expectedCallCount: 2},
 		{endpoints: "b1 b2 a3", configured: "a", expectedID: "a", expectedCallCount: 3},
 		{endpoints: "b1 a2 down", expectedError: "different clusters", expectedCallCount: 3},
 		{endpoints: "down down", expectedError: "connection refused", expectedCallCount: 2},
@@ -60,11 +60,9 @@ func TestDiscover(t *testing.T) {
 	}
 }
 
-func TestPinAdmitsUnidentifiedNodeOnlyBeforeUpgrade(t *testing.T) {
+func TestPinAdmitsOnlyFirstCluster(t *testing.T) {
 	pin := NewClusterPin("")
-	require.NoError(t, pin.Admit(Identity{ClusterID: "a", ClusterVersion: ids.ClusterVersion1}))
-	require.NoError(t, pin.Admit(Identity{}))
+	require.NoError(t, pin.Admit(Identity{ClusterID: "a"}))
 	require.ErrorContains(t, pin.Admit(Identity{ClusterID: "b"}), `reached cluster "b"`)
-	require.NoError(t, pin.Admit(Identity{ClusterID: "a", ClusterVersion: ids.ClusterVersion2}))
-	require.ErrorContains(t, pin.Admit(Identity{}), "does not report")
+	require.NoError(t, pin.Admit(Identity{ClusterID: "a"}))
 }

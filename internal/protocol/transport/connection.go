@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,18 +21,11 @@ type connection struct {
 	transport *Transport
 	peer      *peer
 	isDialed  bool
-	// isDuplex is false if the peer runs a release of cluster version 1. Only the
-	// dialer then sends messages, and it expects an empty batch each second.
-	isDuplex bool
-	// id is random. reachedBootID names the process that has answered the connection's probe, or is zero.
-	id            uint64
-	reachedBootID atomic.Uint64
 
 	// writeMutex orders the frames. None follows the one that sets isFinished.
-	writeMutex    sync.Mutex
-	isFinished    atomic.Bool
-	segments      segmentReader
-	nextProbeTime time.Duration
+	writeMutex sync.Mutex
+	isFinished atomic.Bool
+	segments   segmentReader
 	// unacknowledgedSince is when the first message after the last frame received was written, and
 	// unansweredSince when the first after the last frame written was received. Zero means none.
 	unacknowledgedSince, unansweredSince atomic.Int64
@@ -48,7 +39,7 @@ type connection struct {
 
 func (t *Transport) newConnection(conn *rpc.Conn, p *peer) *connection {
 	return &connection{
-		conn: conn, transport: t, peer: p, id: rand.Uint64(),
+		conn: conn, transport: t, peer: p,
 		done: make(chan struct{}), segments: segmentReader{conn: conn, counters: &p.segments},
 	}
 }
@@ -79,34 +70,27 @@ func (c *connection) receive() {
 	for {
 		var batch peerpb.MessageBatch
 		if err := c.conn.Receive(&batch); err != nil {
-			if !c.isDuplex && c.isFinished.Load() && errors.Is(err, io.EOF) {
-				err = nil
-			}
 			c.close(err)
 			return
 		}
 		c.unacknowledgedSince.Store(0)
 		switch {
+		case slices.ContainsFunc(batch.Messages, isFromUnsupportedRelease):
+			c.close(&rpc.UnsupportedReleaseError{Address: t.addresses.GetAddress(c.peer.id)})
+			return
 		case len(batch.Messages) > 0:
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))
-			if !c.isDuplex { // That release names its process only in pings, which may use another connection.
-				for _, message := range batch.Messages {
-					message.BootId = c.id
-				}
-			}
 			if !t.inboundBlocked.Load() {
 				copySmallEntries(batch.Messages)
 				isPaced := t.options.PaceAllocation != nil && slices.ContainsFunc(batch.Messages, hasResponses)
-				if c.deliverMessages(batch.Messages); isPaced {
+				if t.handler.Receive(c.peer.id, batch.Messages); isPaced {
 					_, frameBytes := c.conn.GetPartialFrameBytes()
 					t.options.PaceAllocation(frameBytes)
 				}
 			}
-		case batch.IsAcknowledgement || c.isDialed && !c.isDuplex:
+		case batch.IsAcknowledgement:
 		default:
-			if c.isDuplex {
-				c.finish()
-			}
+			c.finish()
 			c.close(nil)
 			return
 		}
@@ -150,7 +134,7 @@ func (c *connection) check(now time.Duration) {
 	}
 	if isOlder(&c.unacknowledgedSince, timing.acknowledgementTimeout) {
 		go c.close(errUnacknowledged)
-	} else if isDue := isOlder(&c.unansweredSince, timing.acknowledgementDelay) || !c.isDuplex && !c.isDialed; isDue && !c.isAcknowledging.Swap(true) {
+	} else if isOlder(&c.unansweredSince, timing.acknowledgementDelay) && !c.isAcknowledging.Swap(true) {
 		go c.acknowledge()
 	}
 }

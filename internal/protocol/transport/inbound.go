@@ -39,20 +39,13 @@ func (t *Transport) CheckHello(hello *peerpb.Hello) error {
 			hello.ToNodeId, t.options.Address, t.nodeID)
 	case hello.FromNodeId == 0 || hello.FromAddress == "":
 		return status.Error(codes.InvalidArgument, "hello lacks from_node_id or from_address")
-	case hello.Lane != "" && !slices.Contains(laneNames[:], hello.Lane):
+	}
+	from, maxVersion := ids.NodeID(hello.FromNodeId), ids.ClusterVersion(hello.MaxClusterVersion)
+	err := t.checkPeerRelease(from, hello.FromAddress, ids.Release(hello.Release), maxVersion)
+	if err == nil && !slices.Contains(laneNames[:], hello.Lane) {
 		return status.Errorf(codes.InvalidArgument, "hello names lane %.64q, which this release lacks", hello.Lane)
 	}
-	return t.checkPeerRelease(ids.NodeID(hello.FromNodeId), hello.MaxClusterVersion)
-}
-
-// checkPeerRelease refuses a release that can run only on an outdated copy of
-// peer's data directory. Such a process must not take over peer's address either.
-func (t *Transport) checkPeerRelease(peer ids.NodeID, maxClusterVersion uint32) error {
-	if known, required := ids.DecodeClusterVersion(maxClusterVersion), t.handler.GetDiskVersion(); known < required {
-		return status.Errorf(codes.FailedPrecondition,
-			"the release of node %d knows cluster version %d, but the cluster requires %d; upgrade the node", peer, known, required)
-	}
-	return nil
+	return err
 }
 
 // ServeConn delivers the messages of a connection whose hello passed
@@ -67,15 +60,7 @@ func (t *Transport) ServeConn(conn *rpc.Conn, hello *peerpb.Hello) {
 	t.addresses.LearnAddress(from, hello.FromAddress)
 	p, kind := t.getPeer(from), slices.Index(laneNames[:], hello.Lane)
 	c := t.newConnection(conn, p)
-	if c.isDuplex = kind >= 0; c.isDuplex {
-		p.lanes[kind].addConnection(c)
-		p.markAlive()
-		p.lanes[kind].serveConnection(c)
-		return
-	}
+	p.lanes[kind].addConnection(c)
 	p.markAlive()
-	if c.receive(); c.err != nil && t.ctx.Err() == nil {
-		t.options.Logger.Debug("connection from peer broke", "peer", from, "error", c.err)
-		t.handler.NotifyPeerDown(from)
-	}
+	p.lanes[kind].serveConnection(c)
 }

@@ -70,9 +70,6 @@ type peer struct {
 	segments segmentCounters
 	// entriesEnd is when a link of slowLinkBytesPerSecond would have carried the entries sent so far.
 	entriesEnd atomic.Int64
-	// lastBootID is that of the last ping from a release of cluster version 1. pingMutex orders those pings.
-	lastBootID atomic.Uint64
-	pingMutex  sync.Mutex
 }
 
 func newPeer(transport *Transport, id ids.NodeID) *peer {
@@ -138,8 +135,6 @@ type lane struct {
 type queuedMessage struct {
 	message *peerpb.Message
 	size    int
-	// bootID is the peer's lastBootID at the time of Send.
-	bootID uint64
 }
 
 func (l *lane) getState() laneState      { return laneState(l.state.Load()) }
@@ -166,7 +161,7 @@ func (l *lane) enqueue(message *peerpb.Message, size int) bool {
 	if !l.useLocked() || !l.hasRoomLocked(size+messageOverheadBytes) {
 		return false
 	}
-	l.queue = append(l.queue, queuedMessage{message, size, l.peer.lastBootID.Load()})
+	l.queue = append(l.queue, queuedMessage{message, size})
 	l.addQueueBytesLocked(size + messageOverheadBytes)
 	if len(l.queue) == 1 {
 		l.wake()
@@ -211,26 +206,21 @@ func (l *lane) keepConnected() bool {
 	return l.useLocked() && l.getState() == stateConnected
 }
 
-// takeFrame moves the oldest messages into batch, and returns their size. It drops those that c does not permit.
-func (l *lane) takeFrame(c *connection, batch *peerpb.MessageBatch) (size int) {
+// takeFrame moves the oldest messages into batch, and returns their size.
+func (l *lane) takeFrame(batch *peerpb.MessageBatch) (size int) {
 	clear(batch.Messages)
 	batch.Messages = batch.Messages[:0]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	count, takenBytes := 0, 0
 	for _, queued := range l.queue {
 		if len(batch.Messages) > 0 && size+queued.size > maxFrameBytes {
 			break
 		}
-		count, takenBytes = count+1, takenBytes+queued.size
-		if !c.permitsMessage(queued) {
-			l.transport.counters[l.kind].droppedMessages.Add(1)
-			continue
-		}
 		batch.Messages = append(batch.Messages, queued.message)
 		size += queued.size
 	}
-	l.addQueueBytesLocked(-takenBytes - count*messageOverheadBytes)
+	count := len(batch.Messages)
+	l.addQueueBytesLocked(-size - count*messageOverheadBytes)
 	clear(l.queue[:count])
 	if count == len(l.queue) {
 		l.queue = l.queue[:0]

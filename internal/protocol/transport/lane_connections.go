@@ -37,7 +37,7 @@ func (l *lane) serveConnection(c *connection) {
 	if c.receive(); c != l.getConnection() {
 		l.removeConnection(c)
 		// The peer is up, but nothing else would end the forwards that were on c.
-		if c.err != nil && c.isDuplex && l.kind == requestLane && l.transport.ctx.Err() == nil {
+		if c.err != nil && l.kind == requestLane && l.transport.ctx.Err() == nil {
 			l.reportFailure()
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
@@ -161,12 +160,12 @@ func (l *lane) dial(timeout time.Duration) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkPeerRelease(l.peer.id, uint32(conn.ReachedMaxVersion)); err != nil {
+	if err := t.checkPeerRelease(l.peer.id, address, conn.ReachedRelease, conn.ReachedMaxVersion); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	t.options.Credentials.WatchConnection(conn.Conn)
 	c := t.newConnection(conn, l.peer)
-	c.isDialed, c.isDuplex = true, conn.ReachedMaxVersion >= ids.ClusterVersion2
+	c.isDialed = true
 	return c, nil
 }
 
@@ -214,10 +213,7 @@ func (l *lane) sendFrame(c *connection, batch *peerpb.MessageBatch) bool {
 	if c.isFinished.Load() {
 		return false
 	}
-	size := l.takeFrame(c, batch)
-	if l.kind == controlLane {
-		c.addProbeLocked(batch)
-	}
+	size := l.takeFrame(batch)
 	if len(batch.Messages) == 0 {
 		return false
 	}

@@ -427,41 +427,6 @@ func TestUnansweredMessagesAreAcknowledged(t *testing.T) {
 	waitUntil(t, func() bool { return c.unacknowledgedSince.Load() == 0 })
 }
 
-func TestDialerOfClusterVersion1GetsOnlyEmptyBatches(t *testing.T) {
-	first, second := newPair(t, nil)
-	second.timing.checkInterval = time.Millisecond
-	first.start(1)
-	second.start(2)
-	conn, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer,
-		&peerpb.Hello{ClusterId: testCluster, FromNodeId: 1, FromAddress: first.address, ToNodeId: 2})
-	require.NoError(t, err)
-	defer conn.Close()
-	require.NoError(t, conn.Send(&peerpb.MessageBatch{Messages: []*peerpb.Message{newPing(1)}}))
-	second.receiveMessage(t)
-	require.True(t, second.Send(1, newPing(2)))
-	first.receiveMessage(t)
-	for range 3 {
-		var batch peerpb.MessageBatch
-		require.NoError(t, conn.Receive(&batch))
-		require.Empty(t, batch.Messages)
-	}
-}
-
-func TestMessagesOfClusterVersion1IdentifyTheirConnection(t *testing.T) {
-	first, second := startPair(t, nil)
-	var connectionIDs [2]uint64
-	for index := range connectionIDs {
-		conn, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer,
-			&peerpb.Hello{ClusterId: testCluster, FromNodeId: 1, FromAddress: first.address, ToNodeId: 2})
-		require.NoError(t, err)
-		require.NoError(t, conn.Send(&peerpb.MessageBatch{Messages: []*peerpb.Message{newAppend(nil), newAppend(nil)}}))
-		connectionIDs[index] = second.receiveMessage(t).BootId
-		require.Equal(t, connectionIDs[index], second.receiveMessage(t).BootId)
-		require.NoError(t, conn.Close())
-	}
-	require.NotEqual(t, connectionIDs[0], connectionIDs[1])
-}
-
 func TestBrokenRequestLaneDoesNotReportPeerDown(t *testing.T) {
 	first, second := startPair(t, nil)
 	require.True(t, first.Send(2, &peerpb.Message{Forward: &peerpb.Forward{}}))

@@ -9,7 +9,7 @@ import (
 )
 
 // Many conflicts report the same version of a record. The leader logs that value once, as a result of
-// conflictValuesClient, and they refer to its sequence. So every release stores it, and a child inherits it.
+// conflictValuesClient, and they refer to its sequence. So every replica stores it, and a child inherits it.
 // That session is a FIFO cache: its watermark evicts values, but never the result of a write.
 var conflictValuesClient = clientID{0x636f6e666c696374, 0x2d76616c75657321}
 

@@ -58,7 +58,7 @@ func (e *Evaluator) estimateConflictBytes(write *Write, conflict *pb.Record) int
 		return 0
 	}
 	valueRow := e.getValueRow(write, getValueRowKey(conflict, checksumValue(conflict.Value)))
-	if valueRow.expiry >= e.getTTLBase(write).Add(pb.IdempotencyWindow) && e.canShareValues() {
+	if valueRow.expiry >= e.getTTLBase(write).Add(pb.IdempotencyWindow) {
 		return 0
 	}
 	return len(conflict.Value)

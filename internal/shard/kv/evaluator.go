@@ -45,8 +45,6 @@ type Base struct {
 	Retries *RetryTable
 	// RetryPool is charged for all retry tables of the node. It may be nil.
 	RetryPool *budget.Pool
-	// IsClusterUpgraded reports whether every node can read value rows. If it is nil, they all can.
-	IsClusterUpgraded func() bool
 }
 
 // Evaluator builds one leader's log entries, in order. Its state assumes that
@@ -59,10 +57,8 @@ type Evaluator struct {
 	maxRetryBytes int
 	retryPool     *budget.Pool
 	// The limiters count the bytes of conflicts that are logged with their values, and run on log time.
-	conflictValueLimiter, upgradeValueLimiter, inlineValueLimiter *rate.Limiter
-	hasEarlierRelease                                             bool
-	isClusterUpgraded                                             func() bool
-	conflictValues                                                conflictValueCache
+	conflictValueLimiter, inlineValueLimiter *rate.Limiter
+	conflictValues                           conflictValueCache
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
@@ -95,10 +91,8 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 			Entry: Entry{Format: EntryFormatPlain, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 		},
 		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
-		upgradeValueLimiter:  rate.NewLimiter(upgradeValueBytesPerSecond, upgradeValueBurstBytes),
 		inlineValueLimiter:   rate.NewLimiter(conflictValueBytesPerSecond, inlineValueBurstBytes),
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
-		isClusterUpgraded:    base.IsClusterUpgraded,
 		fenceVersion:         base.LastVersion,
 		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
 	}

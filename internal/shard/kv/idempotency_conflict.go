@@ -16,7 +16,7 @@ import (
 // row of the same partition which holds the conflict and expires no earlier, so splits and backups keep both.
 const (
 	valueRowKeyPrefix = pb.ReservedIdempotencyKeyPrefix
-	// inlineValueBurstBytes lets a light load keep any conflict in its own row, which every release can replay.
+	// inlineValueBurstBytes lets a light load keep any conflict in its own row, whose replay needs no second read.
 	inlineValueBurstBytes = pb.MaxValueBytes
 )
 
@@ -32,7 +32,7 @@ func getValueRowKey(conflict *pb.Record, checksum uint64) hashedKey {
 // newIdempotencyResult returns the result for a row that lasts until expiry, and writes its value row if it needs one.
 func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, expiry ids.Timestamp) result {
 	valueBytes := len(response.Current.GetValue())
-	if valueBytes <= smallConflictBytes || e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) || !e.canShareValues() {
+	if valueBytes <= smallConflictBytes || e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) {
 		return newResult(response)
 	}
 	checksum := checksumValue(response.Current.Value)
@@ -44,11 +44,6 @@ func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, ex
 		})
 	}
 	return newResultWithoutValue(response, valueRowUnread, checksum)
-}
-
-// canShareValues depends on every node, because the shard may move to any of them before a row expires.
-func (e *Evaluator) canShareValues() bool {
-	return !e.hasEarlierRelease && e.entry.Format >= EntryFormatCompact && (e.isClusterUpgraded == nil || e.isClusterUpgraded())
 }
 
 // valueRowUnread lacks conflict_value_lost, because a new sequence would get the same answer.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // sharingConflictCount conflicts on a value of sharedValueBytes exceed inlineValueBurstBytes.
@@ -105,25 +104,4 @@ func TestRetryThatPrecedesApplyOfSharedConflictNeverApplies(t *testing.T) {
 	require.True(t, refusal.Failure.Transient)
 	s.applyAll()
 	s.requireReplays(replay, hold)
-}
-
-func TestIdempotencyRowsKeepValuesForEarlierRelease(t *testing.T) {
-	for _, isMember := range []bool{true, false} {
-		s := newTestShard(t)
-		s.evaluator.SetEarlierRelease(isMember)
-		s.evaluator.isClusterUpgraded = func() bool { return isMember }
-		holds, replay := s.executeIdempotentConflicts(1)
-		stored, err := decodeIdempotencyRow(s.fetch(holds[len(holds)-1]).idempotency.stored.value)
-		require.NoError(t, err)
-		require.True(t, replay.Current.EqualVT(stored.Current))
-	}
-}
-
-func TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue(t *testing.T) {
-	s := newTestShard(t)
-	holds, _ := s.executeIdempotentConflicts(1)
-	// 729ebc2 replays the stored result unchanged.
-	stored, err := decodeIdempotencyRow(s.fetch(holds[len(holds)-1]).idempotency.stored.value)
-	require.NoError(t, err)
-	knownbugs.ExpectFailure(t, "LOAD-26", stored.Outcome == pb.Outcome_OUTCOME_UNKNOWN, "a leader of 729ebc2 would answer unknown instead of the conflict")
 }

@@ -10,7 +10,7 @@ import (
 
 // missingResultsClient is a reserved client ID. Until the deadline of its session, an idempotency key
 // without a result may have been used before a restore. The retry table holds that time because
-// every child of a split inherits it, and every release stores it.
+// every child of a split inherits it, and every replica stores it.
 var missingResultsClient = clientID{0x6d697373696e672d, 0x726573756c747321}
 
 // GetMissingResultsExpiry returns when the idempotency results that a restore lacked expire, or zero.

@@ -17,17 +17,13 @@ const (
 	smallValueBytes = 64
 	// Other values of first attempts take at most this much of a shard's log.
 	conflictValueBytesPerSecond, conflictValueBurstBytes = 32 << 10, 128 << 10
-	// While a member runs an earlier release, those above smallConflictBytes take this much more.
-	upgradeValueBytesPerSecond, upgradeValueBurstBytes = 4 << 20, 2 << 20
 	// A write in doubt always keeps the value of a conflict of at most smallConflictBytes.
 	smallConflictBytes = 512
 	// A larger one keeps it only while the table stays within maxValueTableBytes.
 	maxValueTableBytes = 8 << 20
 )
 
-// conflictValueOmitted is stored in place of the value. A release that cannot restore the value
-// replays this failure to every retry, so it has the reason and the flag of conflictValueReplaced.
-// Its message is short, because each such result logs it.
+// conflictValueOmitted is stored in place of the value. Its message is short, because each such result logs it.
 var conflictValueOmitted = &pb.Failure{Reason: pb.Failure_REASON_INVALID, ConflictValueLost: true, Message: "conflicted"}
 
 // conflictValueReplaced has a reason that ends the retries, because a version never returns.
@@ -46,7 +42,7 @@ func (r result) omitConflictValue() result {
 }
 
 // newResultWithoutValue stores reference, a cached value's sequence or a value row's
-// checksum, in Id. Every release overwrites that field before it responds.
+// checksum, in Id. A replay overwrites that field.
 func newResultWithoutValue(conflict *pb.Response, failure *pb.Failure, reference uint64) result {
 	current := conflict.Current
 	return newResult(&pb.Response{
@@ -58,9 +54,6 @@ func newResultWithoutValue(conflict *pb.Response, failure *pb.Failure, reference
 func isValueOmitted(stored *pb.Response) bool {
 	return stored.Outcome == pb.Outcome_OUTCOME_UNKNOWN && stored.Current != nil
 }
-
-// SetEarlierRelease says whether a member of the shard runs a release that cannot restore an omitted value.
-func (e *Evaluator) SetEarlierRelease(isPresent bool) { e.hasEarlierRelease = isPresent }
 
 func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result {
 	switch {
@@ -79,13 +72,7 @@ func (e *Evaluator) admitConflictValue(conflictBytes int, isInDoubt bool) bool {
 	if isInDoubt {
 		return hasRoom || conflictBytes <= smallConflictBytes
 	}
-	return hasRoom && (e.admitUpgradeValue(conflictBytes) || e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes))
-}
-
-// admitUpgradeValue omits large values while entries are compressed, which means that the disk is contended.
-func (e *Evaluator) admitUpgradeValue(conflictBytes int) bool {
-	return e.hasEarlierRelease && (conflictBytes <= smallConflictBytes ||
-		!e.entry.compressor.isEnabled && e.upgradeValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes))
+	return hasRoom && e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes)
 }
 
 func (t *RetryTable) canKeepValue(detailBytes int) bool {

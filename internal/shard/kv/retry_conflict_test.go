@@ -11,7 +11,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -216,37 +215,4 @@ func TestConflictsOnManyRecordsLogValuesAtBoundedRate(t *testing.T) {
 		s.execute(newHoldWithID(fmt.Sprint(sequence%recordCount), id, s.now.Add(time.Minute)))
 	}
 	require.Less(t, len(slices.Concat(s.log[recordCount:]...)), maxValueCacheBytes+conflictValueBurstBytes+200*conflictCount)
-}
-
-// replayAsEarlierRelease returns the stored result unchanged.
-func (s *testShard) replayAsEarlierRelease(hold *pb.TxnRequest) *pb.Response {
-	s.applyAll()
-	stored, _ := s.base.Retries.find(new(newWriteID(hold.WriteId)))
-	response := &pb.Response{}
-	require.NoError(s.t, stored.fillResponse(response))
-	return response
-}
-
-func TestConflictWithoutValueEndsRetriesAtEarlierRelease(t *testing.T) {
-	s := newTestShard(t)
-	holds, _ := s.executeConflicts(1, 1, 256<<10)
-	state := retry.State{IsWrite: true}
-	state.BeginAttempt()
-	decision := state.Decide(s.replayAsEarlierRelease(holds[0]), &retry.Budget{}, func() float64 { return 0 })
-	require.True(t, decision.Result.GetFailure().GetConflictValueLost())
-}
-
-func TestConflictsKeepValuesForEarlierRelease(t *testing.T) {
-	for _, test := range []struct {
-		valueBytes, conflictCount int
-		isDiskContended, isKept   bool
-	}{
-		{200, 12_000, true, true}, {32 << 10, 50, false, true}, {32 << 10, 50, true, false}, {32 << 10, 100, false, false},
-	} {
-		s := newTestShard(t)
-		s.evaluator.SetEarlierRelease(true)
-		s.evaluator.SetCompression(test.isDiskContended)
-		holds, conflicts := s.executeConflicts(1, test.conflictCount, test.valueBytes)
-		require.Equal(t, test.isKept, conflicts[0].EqualVT(s.replayAsEarlierRelease(holds[len(holds)-1])), "%+v", test)
-	}
 }

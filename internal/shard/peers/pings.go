@@ -140,7 +140,7 @@ func (t *Tracker) receive(from ids.NodeID, ping *peerpb.Ping, isCarried bool) {
 	defer t.unlock()
 	p, now := t.findOrAddPeerLocked(from), t.Runtime.Elapsed()
 	p.isDiskExhausted = ping.IsDiskExhausted
-	p.isDraining, p.isDiskFull, p.maxVersion = ping.IsDraining, ping.IsDiskFull, ids.ClusterVersion(ping.MaxClusterVersion)
+	p.isDraining, p.isDiskFull = ping.IsDraining, ping.IsDiskFull
 	request, needsReply := pingRequest{bootID: ping.BootId, stamp: ping.SentNanos, arrival: now}, !isCarried
 	if ping.IsReply {
 		request.stamp, needsReply = ping.RequestNanos, ping.NeedsReply
@@ -178,7 +178,6 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 	}
 	p.isSuspected, p.silence, p.watchedSilence, p.bootID = false, 0, 0, ping.BootId
 	p.clock = newReading(wall, received-roundTrip, received)
-	p.restoresConflictValues = ping.RestoresConflictValues
 	t.adoptClusterTimeLocked(ping, received-roundTrip, received)
 	p.answeredStamp = max(p.answeredStamp, sent)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))

@@ -119,7 +119,7 @@ func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 		case slices.Contains(r.deferred, node):
 		case r.isConfirmation:
 			t.sendConfirmationPingLocked(node, r.start)
-		case mayBeCarried && p.roundStart == 0 && p.maxVersion >= ids.ClusterVersion2:
+		case mayBeCarried && p.roundStart == 0 && p.bootID != 0: // The first contact is not delayed.
 			p.roundStart = r.start
 		default:
 			t.sendPingLocked(node, p, r.start)

@@ -58,7 +58,6 @@ type Tracker struct {
 type peer struct {
 	referenceCount int
 	bootID         uint64
-	maxVersion     ids.ClusterVersion
 	isSuspected    bool
 	isPingDue      bool
 	// The durations since the last reply and the last ping count calls of Tick, so
@@ -74,8 +73,6 @@ type peer struct {
 	isDraining      bool
 	isDiskFull      bool
 	isDiskExhausted bool
-	// restoresConflictValues is false before the first reply.
-	restoresConflictValues bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// Until reconnectDeadline, a peer that is suspected for a broken connection may still answer promptly.
@@ -201,16 +198,6 @@ func (t *Tracker) IsDraining(node ids.NodeID) bool {
 	defer t.mu.RUnlock()
 	p := t.peers[node]
 	return p != nil && p.isDraining
-}
-
-// HasVersion reports whether node is known to run a release that knows version.
-func (t *Tracker) HasVersion(node ids.NodeID, version ids.ClusterVersion) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if p := t.peers[node]; p != nil {
-		return p.maxVersion >= version
-	}
-	return node == t.Self && t.MaxClusterVersion >= version
 }
 
 // RecordMessage notes that node has sent a message, which tells a slow peer from a silent one.

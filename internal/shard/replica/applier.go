@@ -122,7 +122,6 @@ func (a *applier) startEvaluation(versions *versioncache.Namespace) kv.Base {
 	}
 	return kv.Base{
 		Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone(), RetryPool: a.shared.Budget.Retries,
-		IsClusterUpgraded: a.shared.Releases.IsClusterUpgraded,
 	}
 }
 

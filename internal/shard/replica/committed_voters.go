@@ -14,7 +14,7 @@ import (
 // A logged change has no effect if it has lost a race with a split. That cannot happen to one that adds
 // or drops a voter: the mover proposes it only during a move, with every earlier control entry applied.
 func FindCommittedVoters(log *raftlog.Group, applied *pb.Shard, after, commit ids.Index) (*pb.Shard, error) {
-	logged, err := ListLoggedDescriptors(log, after, commit)
+	logged, err := listLoggedDescriptors(log, after, commit)
 	if err != nil {
 		return nil, err
 	}
@@ -27,8 +27,8 @@ func FindCommittedVoters(log *raftlog.Group, applied *pb.Shard, after, commit id
 	return shard, nil
 }
 
-// ListLoggedDescriptors returns the descriptor, or nil, of each change of members in (after, through]. It may read the disk.
-func ListLoggedDescriptors(log *raftlog.Group, after, through ids.Index) (descriptors []*pb.Shard, _ error) {
+// listLoggedDescriptors returns the descriptor, or nil, of each change of members in (after, through]. It may read the disk.
+func listLoggedDescriptors(log *raftlog.Group, after, through ids.Index) (descriptors []*pb.Shard, _ error) {
 	for _, index := range log.ListChanges(after, through) {
 		entries, err := log.Entries(uint64(index), uint64(index)+1, 0)
 		if err != nil {

@@ -60,7 +60,6 @@ type follower struct {
 	isRecovering bool
 	missingSince time.Duration
 	usage        leadership.Usage
-	isOldRelease bool
 	// unansweredSince is when the first append or heartbeat since its last response was sent, or zero.
 	unansweredSince time.Duration
 	// mayLackEntries means that it answered a heartbeat, but not the last append.
@@ -99,9 +98,7 @@ func (f *followers) observeResponse(sender ids.ReplicaID, envelope *peerpb.Raft)
 	state.applied, state.isRecovering = ids.Index(envelope.Applied), envelope.Recovering
 	state.unansweredSince = 0
 	state.mayLackEntries = messageType == raftpb.MsgHeartbeatResp && f.getProgress(sender).Match < l.group.lastIndex
-	if messageType == raftpb.MsgHeartbeatResp || !state.isOldRelease {
-		state.usage.StoragePressure, state.usage.CPUUtilization = envelope.StoragePressure, envelope.CpuUtilization
-	}
+	state.usage.StoragePressure, state.usage.CPUUtilization = envelope.StoragePressure, envelope.CpuUtilization
 
 	// Raft never lowers a match index within a term, so a follower that has
 	// lost acknowledged entries can catch up only in a new one.

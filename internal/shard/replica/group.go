@@ -139,13 +139,7 @@ func (g *group) notifySynced() {
 
 func (g *group) sendRaft(message *raftpb.Message) {
 	r := g.replica
-	// The boot ID is read before the check, so that a process that starts after the check cannot get message.
-	bootID := r.shared.Host.GetGuardedBootID(g.findNode(ids.ReplicaID(message.GetTo())))
-	if g.mayRepeatAppointment(message) {
-		return
-	}
 	envelope := raftgroup.EncodeMessage(message)
-	envelope.CheckedBootId = bootID
 	envelope.Applied = uint64(r.applied.Entry.Index)
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		envelope.WallMicros = int64(r.shared.Runtime.Now())

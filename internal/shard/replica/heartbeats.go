@@ -36,13 +36,12 @@ func (h *heartbeats) tick() {
 	if h.isSuspended = h.isSuspended && l.isIdle(); h.isSuspended {
 		return
 	}
-	hasOldRelease, hasLaggingFollower, delay := h.inspectFollowers()
+	hasLaggingFollower, delay := h.inspectFollowers()
 	silentTicks := maxSilentTicks + countTicks(delay)
-	// A follower of cluster version 1 would find the leader's failure later while it is quiescent.
-	if l.idleTicks >= silentTicks && (!hasOldRelease || l.idleTicks >= quiesceTicks) {
+	if l.idleTicks >= silentTicks {
 		h.isSuspended = l.isIdle() && l.followers.markIfCaughtUp()
 	}
-	isNeeded := hasOldRelease || hasLaggingFollower || h.ticksSinceTraffic >= silentTicks || !l.reads.isEmpty()
+	isNeeded := hasLaggingFollower || h.ticksSinceTraffic >= silentTicks || !l.reads.isEmpty()
 	if h.isSuspended || isNeeded && h.ticksSinceHeartbeat >= heartbeatTicks+countTicks(delay) {
 		l.group.raft.SendHeartbeats()
 	}
@@ -50,7 +49,7 @@ func (h *heartbeats) tick() {
 
 // inspectFollowers describes the members on live nodes. leastDelay is how much
 // longer than usual all of them will wait for a message.
-func (h *heartbeats) inspectFollowers() (hasOldRelease, hasLaggingFollower bool, leastDelay time.Duration) {
+func (h *heartbeats) inspectFollowers() (hasLaggingFollower bool, leastDelay time.Duration) {
 	l := h.leader
 	leastDelay = -1
 	for _, member := range l.replica.applied.Shard.Replicas {
@@ -59,15 +58,13 @@ func (h *heartbeats) inspectFollowers() (hasOldRelease, hasLaggingFollower bool,
 			continue
 		}
 		state, delay := l.followers.get(id), l.shared.Peers.GetTimeoutExtension(node)/4
-		state.isOldRelease = !l.shared.Peers.HasVersion(node, ids.ClusterVersion2)
 		isOverdue := state.unansweredSince != 0 && l.now-state.unansweredSince >= heartbeatTicks*TickInterval+delay
-		hasOldRelease = hasOldRelease || state.isOldRelease
 		hasLaggingFollower = hasLaggingFollower || isOverdue || h.needsEveryMessage(id)
 		if leastDelay < 0 || delay < leastDelay {
 			leastDelay = delay
 		}
 	}
-	return hasOldRelease, hasLaggingFollower, max(leastDelay, 0)
+	return hasLaggingFollower, max(leastDelay, 0)
 }
 
 func (h *heartbeats) needsEveryMessage(id ids.ReplicaID) bool {

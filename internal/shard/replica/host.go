@@ -36,7 +36,6 @@ type Shared struct {
 	Catalog   *catalog.Catalog
 	Engine    *storage.Engine
 	Peers     *peers.Tracker
-	Releases  *peers.ReleaseChecker
 	Health    *leadership.Monitor
 	Snapshots *snapshot.Manager
 	Host      Host
@@ -65,13 +64,6 @@ type Host interface {
 	ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string)
 	// IsAwaitingContact reports whether the node started too recently for every running member to have reached it.
 	IsAwaitingContact() bool
-	// GetGuardedBootID returns the process of node that the next two methods judge, for Raft.checked_boot_id.
-	GetGuardedBootID(node ids.NodeID) uint64
-	// MayHaveForgottenEntry reports whether node runs an earlier release, and may have applied shard's entry at index on another copy of its disk.
-	MayHaveForgottenEntry(node ids.NodeID, shard ids.ShardID, index ids.Index) bool
-	// MayHaveForgottenChild reports whether node runs an earlier release, and may have led a child of parent
-	// on another copy of its disk, although the local replica id is in every majority and has not created that child.
-	MayHaveForgottenChild(node ids.NodeID, parent *pb.Shard, id ids.ReplicaID) bool
 	GetResourceSignals() signals.Resources
 	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
 	GetClusterVersion() ids.ClusterVersion

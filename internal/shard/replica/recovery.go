@@ -27,8 +27,6 @@ type recoveryDriver struct {
 	ticks   int
 	// scannedIndex is the index through which this recovery has found no unapplied commit entry of a split.
 	scannedIndex ids.Index
-	// floorCallbacks holds those of RenewRecoveryFloor, by request ID.
-	floorCallbacks map[uint64]func()
 }
 
 func (c *recoveryDriver) isActive() bool { return c.guard.IsActive() }
@@ -71,27 +69,6 @@ func (r *Replica) RestartRecovery(done func()) {
 		r.group.stopIfProposalsRemain()
 	})
 	r.queue.Post(done)
-}
-
-// RenewRecoveryFloor makes a recovering replica discard the replies that it has, and runs onFloor
-// once new ones suffice. It ignores a requestID that is still waiting.
-func (r *Replica) RenewRecoveryFloor(requestID uint64, onFloor func()) {
-	r.post(func() {
-		if c := &r.recovery; c.isActive() && c.floorCallbacks[requestID] == nil {
-			if c.floorCallbacks == nil {
-				c.floorCallbacks = make(map[uint64]func())
-			}
-			c.floorCallbacks[requestID] = onFloor
-			// A peer may have applied and forgotten a cutover that only the local log still holds.
-			lastIndex := uint64(r.group.lastIndex)
-			r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-				batch.Edit(r.shardID, func(record *statepb.Catalog) {
-					record.RecoveredThroughIndex = max(record.RecoveredThroughIndex, lastIndex)
-				})
-			})
-			c.start(r.shared.Catalog.Get(r.shardID))
-		}
-	})
 }
 
 func (r *Replica) returnToFollower() {
@@ -185,12 +162,6 @@ func (c *recoveryDriver) getView() recovery.View {
 
 func (c *recoveryDriver) evaluate() {
 	c.raiseTerm(c.guard.Evaluate(c.getView()))
-	if c.guard.HasFloor() {
-		for _, requestID := range slices.Sorted(maps.Keys(c.floorCallbacks)) {
-			c.floorCallbacks[requestID]()
-		}
-		c.floorCallbacks = nil
-	}
 }
 
 func (c *recoveryDriver) raiseTerm(minTerm ids.Term) {

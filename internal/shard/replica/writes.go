@@ -60,9 +60,6 @@ func (w *writePipeline) proposeAndFetch() {
 	w.updateWindow()
 	w.SetPressure(max(l.replica.applied.store.Pressure(), l.coordinator.pressure), l.now)
 	w.SetRetryLimit(l.replica.applier.retryAccount.GetLimitBytes())
-	if w.HasFetches() {
-		w.SetEarlierRelease(l.shared.Peers.HasEarlierRelease(l.replica.applied.Shard))
-	}
 	// The queue refuses those that have expired, and the others are fetched again.
 	w.queue.Requeue(w.RemoveFetched(l.now))
 	for l.canPropose() && w.isProposalDue() && w.proposeEntry() {

@@ -110,9 +110,6 @@ func (p *Pipeline[C]) SetPressure(pressure float64, now time.Duration) {
 // SetRetryLimit is kv.Evaluator.SetRetryLimit.
 func (p *Pipeline[C]) SetRetryLimit(maxBytes int) { p.evaluator.SetRetryLimit(maxBytes) }
 
-// SetEarlierRelease is kv.Evaluator.SetEarlierRelease.
-func (p *Pipeline[C]) SetEarlierRelease(isPresent bool) { p.evaluator.SetEarlierRelease(isPresent) }
-
 // SetDiskContended turns the compression of entries on or off.
 func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.isDiskContended = isContended }
 

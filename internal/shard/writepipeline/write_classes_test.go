@@ -144,8 +144,6 @@ func TestOnlyWritesThatLogLargeValueAreReclassified(t *testing.T) {
 		require.Empty(t, l.TakeReclassified())
 		require.Less(t, l.applyNextEntry(time.Second).EntryBytes, 1<<10)
 	}
-	l.SetEarlierRelease(true)
-	l.submitReclassified(newPutIfAbsent("4"))
 }
 
 func TestWriteIsReclassifiedIfValueGrowsAfterItsFetch(t *testing.T) {

@@ -26,7 +26,7 @@ func (n fakeAdminNode) GetNode(_ context.Context, request *pb.GetNodeRequest) (*
 	if request.NodeId != 0 {
 		return nil, status.Errorf(codes.Unavailable, "node %d did not describe itself", request.NodeId)
 	}
-	return &pb.GetNodeResponse{ClusterId: n.clusterID, Node: &pb.Node{Id: 1}, UnavailableReplicas: n.unavailableReplicas}, nil
+	return &pb.GetNodeResponse{ClusterId: n.clusterID, Node: &pb.Node{Id: 1, RestoresConflictValues: true}, UnavailableReplicas: n.unavailableReplicas}, nil
 }
 
 // ListShards gives node 2 a voter of shard 2 and a learner of shard 3. Shard 4 has no replica there, and no other shard exists.
