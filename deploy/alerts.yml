@@ -106,6 +106,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left. A full disk refuses writes and aborts splits."
+      - alert: SplitkvLogLinesDropped
+        expr: increase(splitkv_dropped_log_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The standard error of {{ $labels.instance }} is blocked or closed, so log lines and audit records may be lost."
       - alert: SplitkvSlowLogSync
         expr: histogram_quantile(0.99, rate(splitkv_log_sync_duration_seconds_bucket[5m])) > 0.025
         for: 5m

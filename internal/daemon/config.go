@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"strconv"
@@ -50,7 +49,7 @@ type Config struct {
 	// FaultInput, if set, supplies lines of two booleans: whether to drop
 	// inbound and outbound peer messages.
 	FaultInput io.Reader
-	Logger     *slog.Logger
+	Logging
 
 	// Complete sets Budget.
 	Budget *budget.Budget

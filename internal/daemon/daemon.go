@@ -61,6 +61,8 @@ type daemon struct {
 // Run runs a node until ctx ends, then stops it gracefully. config must be
 // complete. If the node can no longer trust its disk, Run ends the process.
 func Run(ctx context.Context, config Config) (err error) {
+	config.configureProcess()
+	defer config.LogSink.Flush()
 	diskio.GrowFileTable()
 	d := &daemon{config: config}
 	if config.CertsDirectory != "" {
@@ -172,7 +174,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 
 // exit ends the process without a graceful stop, which would write to a disk that has failed.
 func (d *daemon) exit(err error) {
-	d.config.Logger.Error("node failed and exits", "error", err)
+	d.config.priorityLogger.Error("node failed and exits", "error", err)
 	os.Exit(1)
 }
 
@@ -199,7 +201,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	d.server = server.New(server.Options{
 		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
-		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget,
+		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})
 	d.admin = admin.New(admin.Options{
@@ -222,7 +224,7 @@ func (d *daemon) serve(ctx context.Context) error {
 
 	if httpListener != nil {
 		stopMonitor := monitor.Start(httpListener, monitor.Options{
-			Logger: config.Logger, Credentials: d.credentials, Budget: config.Budget,
+			Logger: config.Logger, Credentials: d.credentials, Budget: config.Budget, LogSink: config.LogSink,
 			GetNode: d.admin.GetStartedNode, Server: d.server, Transport: d.transport, Admin: d.admin,
 		})
 		defer stopMonitor()

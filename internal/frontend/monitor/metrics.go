@@ -29,6 +29,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.emitGauge("certificate_expiry_timestamp_seconds", "When the first certificate of the node's chain expires.",
 			float64(c.Credentials.GetExpiry().Unix()))
 	}
+	out.emitCounter("dropped_log_lines_total", "Log lines that a blocked or closed standard error did not accept.",
+		float64(c.LogSink.CountDroppedLines()))
 	c.collectConnections(out)
 	c.collectBudget(out)
 	started, err := c.GetNode()

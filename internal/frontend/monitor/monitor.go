@@ -28,13 +28,15 @@ import (
 	"github.com/finchline/splitkv/internal/frontend/dashboard"
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/platform/logsink"
 	"github.com/finchline/splitkv/internal/protocol/security"
 	"github.com/finchline/splitkv/internal/protocol/transport"
 )
 
 // Options names the parts of the process to watch.
 type Options struct {
-	Logger *slog.Logger
+	Logger  *slog.Logger
+	LogSink *logsink.Sink
 	// Credentials is nil for plaintext.
 	Credentials *security.NodeCredentials
 	// GetNode fails until the node has started.

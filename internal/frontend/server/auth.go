@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"log/slog"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -123,7 +122,7 @@ func (s *Server) auditCall(ctx context.Context, method string, request any, call
 	}
 	caller := getCaller(ctx)
 	// The first record precedes the action, so a crash cannot hide it.
-	logger := slog.New(auditHandler{s.options.Logger.Handler()}).With(describeCall(caller, method)...)
+	logger := s.options.AuditLogger.With(describeCall(caller, method)...)
 	if request != nil {
 		logger = logger.With("request", fmt.Sprintf("%.1000s", fmt.Sprint(request)))
 	}
@@ -136,15 +135,6 @@ func (s *Server) auditCall(ctx context.Context, method string, request any, call
 		s.options.RecordCall(caller.identity.Name, request, err)
 	}
 	return err
-}
-
-// auditHandler writes its records whatever the log's level.
-type auditHandler struct{ slog.Handler }
-
-func (auditHandler) Enabled(context.Context, slog.Level) bool { return true }
-
-func (h auditHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	return auditHandler{h.Handler.WithAttrs(attributes)}
 }
 
 func describeCall(caller *authenticatedConn, method string) []any {

@@ -115,11 +115,11 @@ func TestRefusesUntrustedCallers(t *testing.T) {
 	waitUntil(t, func() bool { return server.Stats().RefusedConnectionCount >= 6 })
 }
 
-func TestAdminActionsAreLoggedWithCallerAtAnyLevel(t *testing.T) {
+func TestAdminActionsAreLoggedWithCaller(t *testing.T) {
 	authority := securitytest.NewAuthority(t)
 	var log logBuffer
 	server := startServer(t, nil, authority.Node, func(s *Server) {
-		s.options.Logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError}))
+		s.options.AuditLogger = slog.New(slog.NewTextHandler(&log, nil))
 	})
 	admin := pb.NewAdminClient(dialGRPC(t, server.address, authority.NewClientTLS(t, security.RoleAdmin)))
 	_, _ = admin.GetCluster(t.Context(), &pb.GetClusterRequest{})

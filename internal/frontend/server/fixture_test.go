@@ -195,7 +195,8 @@ func startServer(t testing.TB, node Node, credentials *security.NodeCredentials,
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
 	s.Server = New(Options{
-		Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
+		AuditLogger: slog.New(slog.DiscardHandler),
+		Logger:      slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
 		GetIdentity: func() rpc.Identity { return testIdentity },
 	})
 	pb.RegisterAdminServer(s, pb.UnimplementedAdminServer{})

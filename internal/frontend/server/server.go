@@ -65,6 +65,8 @@ type Peers interface {
 // Options configures a Server.
 type Options struct {
 	Logger *slog.Logger
+	// AuditLogger records the calls that accessTable marks as audited.
+	AuditLogger *slog.Logger
 	// Credentials is nil for plaintext, where every caller has every right.
 	Credentials *security.NodeCredentials
 	Peers       Peers

@@ -32,9 +32,10 @@ cluster that runs at a --join address. On SIGTERM or SIGINT it hands over its
 leaderships, finishes its requests and exits.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if config.Logger, err = newLogger(command, logLevel, logFormat); err != nil {
+			if config.Logging, err = newLogging(command, logLevel, logFormat); err != nil {
 				return err
 			}
+			command.SetErr(config.LogSink.PriorityWriter()) // The final error must not block the exit.
 			if hasEagerRelays {
 				config.RelayConfig = relay.EagerConfig
 			}
@@ -103,17 +104,16 @@ leaderships, finishes its requests and exits.`,
 	return command
 }
 
-func newLogger(command *cobra.Command, levelName, format string) (*slog.Logger, error) {
+func newLogging(command *cobra.Command, levelName, format string) (daemon.Logging, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, newUsageError("--log-level is %q; expected debug, info, warn or error", levelName)
+		return daemon.Logging{}, newUsageError("--log-level is %q; expected debug, info, warn or error", levelName)
 	}
-	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case outputText:
-		return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)), nil
+		return daemon.NewLogging(command.ErrOrStderr(), level, slog.NewTextHandler), nil
 	case outputJSON:
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)), nil
+		return daemon.NewLogging(command.ErrOrStderr(), level, slog.NewJSONHandler), nil
 	}
-	return nil, newUsageError("--log-format is %q; expected text or json", format)
+	return daemon.Logging{}, newUsageError("--log-format is %q; expected text or json", format)
 }

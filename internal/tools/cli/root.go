@@ -59,7 +59,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if root.Flag("output").Value.String() == outputJSON && !output.hasWritten {
 		_ = json.NewEncoder(stdout).Encode(jsonError{describeError(err), exitCode}) // standard error gets err too
 	}
-	fmt.Fprintln(stderr, "Error:", describeError(err))
+	fmt.Fprintln(command.ErrOrStderr(), "Error:", describeError(err))
 	if !started {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}

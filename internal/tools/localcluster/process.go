@@ -74,7 +74,7 @@ func (p *process) spawn() (log io.Reader, err error) {
 }
 
 // copyLog reads until the process exits, even if the log file is unwritable,
-// because a full pipe would block the node.
+// because a full pipe would make the node drop the lines that explain its exit.
 func (p *process) copyLog(logFile io.Writer, log io.Reader) {
 	reader := bufio.NewReader(log)
 	for {
