@@ -110,7 +110,7 @@ func (n *Node) Start() (err error) {
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
 		GetReplica: n.replicas.get, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
 		Relays: n.newRelayOptions(), CanRelay: n.canRelay, IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown,
-		GetPeerSilence: shared.Peers.GetSilence,
+		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections,
 	})
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,

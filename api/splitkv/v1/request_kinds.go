@@ -19,6 +19,8 @@ type RequestKind struct {
 	IsBulk bool
 	// ReadsRange says that the size of the response does not follow from that of the request.
 	ReadsRange bool
+	// BypassesAdmission says that the operation, a write, finishes work that has been admitted. It needs no credit, and no queue refuses it.
+	BypassesAdmission bool
 
 	isSet         func(*Request) bool
 	copyOperation func(to, from *Request)

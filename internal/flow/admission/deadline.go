@@ -42,6 +42,11 @@ func (d Deadline) GetExpiry() time.Duration {
 	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, MaxWait), MaxWait)
 }
 
+// getSendExpiry is GetExpiry for a request that has yet to be forwarded, and to pass the leader's queue.
+func (d Deadline) getSendExpiry() time.Duration {
+	return d.Arrival + min(cmp.Or(d.Timeout/2, MaxWait), MaxWait)
+}
+
 // GetRemainingMs returns the remaining_ms with which to send the request on.
 func (d Deadline) GetRemainingMs(now time.Duration) uint32 {
 	if d.Timeout == 0 {

@@ -7,18 +7,6 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
-// MinLargeWriteBytes is the size from which writes queue apart, so that a bulk load delays no seat hold.
-const MinLargeWriteBytes = 16 << 10
-
-const smallWrites, largeWrites = 0, 1
-
-func getWriteClass(size int) int {
-	if size >= MinLargeWriteBytes {
-		return largeWrites
-	}
-	return smallWrites
-}
-
 // WriteQueue holds one shard's writes. Small and large ones get equal shares of its
 // bytes, and are refused separately. Its methods are those of a Queue.
 type WriteQueue[T Item] struct {
@@ -68,11 +56,11 @@ func NewWriteQueue[T Item](pool *budget.Pool) *WriteQueue[T] {
 }
 
 // Len returns the number of writes.
-func (w *WriteQueue[T]) Len() int { return w.queues[smallWrites].Len() + w.queues[largeWrites].Len() }
+func (w *WriteQueue[T]) Len() int { return w.queues[SmallWrites].Len() + w.queues[LargeWrites].Len() }
 
 // GetDelay returns how long the oldest write has been in the node.
 func (w *WriteQueue[T]) GetDelay(now time.Duration) time.Duration {
-	return max(w.queues[smallWrites].GetDelay(now), w.queues[largeWrites].GetDelay(now))
+	return max(w.queues[SmallWrites].GetDelay(now), w.queues[LargeWrites].GetDelay(now))
 }
 
 // Update takes the number of writes that have left the queue and are unanswered, and the age of the oldest.
@@ -106,8 +94,8 @@ func (w *WriteQueue[T]) RecordOverload() {
 
 // Pause is Queue.Pause.
 func (w *WriteQueue[T]) Pause(now time.Duration) {
-	w.queues[smallWrites].Pause(now)
-	w.queues[largeWrites].Pause(now)
+	w.queues[SmallWrites].Pause(now)
+	w.queues[LargeWrites].Pause(now)
 }
 
 // Push appends item, or returns why it is refused.
@@ -121,7 +109,7 @@ func (w *WriteQueue[T]) Push(item T) *pb.Failure {
 
 // PushLarge is Push for an admitted item whose size is small, but which would log large stored values.
 func (w *WriteQueue[T]) PushLarge(item T) *pb.Failure {
-	return w.recordFailure(w.queues[largeWrites].Push(item))
+	return w.recordFailure(w.queues[LargeWrites].Push(item))
 }
 
 func (w *WriteQueue[T]) recordFailure(failure *pb.Failure) *pb.Failure {
@@ -133,15 +121,15 @@ func (w *WriteQueue[T]) recordFailure(failure *pb.Failure) *pb.Failure {
 
 // IsLargeNext reports whether Pop would return large writes.
 func (w *WriteQueue[T]) IsLargeNext() bool {
-	return w.queues[largeWrites].Len() > 0 && (w.queues[smallWrites].Len() == 0 || w.smallLead > 0)
+	return w.queues[LargeWrites].Len() > 0 && (w.queues[SmallWrites].Len() == 0 || w.smallLead > 0)
 }
 
 // Pop is Queue.Pop on the class whose turn it is.
 func (w *WriteQueue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, size int, expired []T) {
-	queue, sign := w.queues[smallWrites], 1
-	isContended := queue.Len() > 0 && w.queues[largeWrites].Len() > 0
+	queue, sign := w.queues[SmallWrites], 1
+	isContended := queue.Len() > 0 && w.queues[LargeWrites].Len() > 0
 	if w.IsLargeNext() {
-		queue, sign = w.queues[largeWrites], -1
+		queue, sign = w.queues[LargeWrites], -1
 	}
 	if items, size, expired = queue.Pop(maxCount, maxSize, now); isContended {
 		w.smallLead += sign * (size + len(items)*RequestOverheadBytes)
@@ -153,7 +141,7 @@ func (w *WriteQueue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T
 
 // PopSmall is Queue.Pop on the small writes.
 func (w *WriteQueue[T]) PopSmall(maxCount, maxSize int, now time.Duration) (items []T, size int, expired []T) {
-	return w.queues[smallWrites].Pop(maxCount, maxSize, now)
+	return w.queues[SmallWrites].Pop(maxCount, maxSize, now)
 }
 
 // Requeue is Queue.Requeue on the class of each item.
@@ -169,14 +157,14 @@ func (w *WriteQueue[T]) Requeue(items []T) {
 }
 
 // RequeueLarge is Queue.Requeue on the large writes.
-func (w *WriteQueue[T]) RequeueLarge(items []T) { w.queues[largeWrites].Requeue(items) }
+func (w *WriteQueue[T]) RequeueLarge(items []T) { w.queues[LargeWrites].Requeue(items) }
 
 // RemoveExpired is Queue.RemoveExpired.
 func (w *WriteQueue[T]) RemoveExpired(now time.Duration) []T {
-	return append(w.queues[smallWrites].RemoveExpired(now), w.queues[largeWrites].RemoveExpired(now)...)
+	return append(w.queues[SmallWrites].RemoveExpired(now), w.queues[LargeWrites].RemoveExpired(now)...)
 }
 
 // RemoveAll is Queue.RemoveAll.
 func (w *WriteQueue[T]) RemoveAll() []T {
-	return append(w.queues[smallWrites].RemoveAll(), w.queues[largeWrites].RemoveAll()...)
+	return append(w.queues[SmallWrites].RemoveAll(), w.queues[LargeWrites].RemoveAll()...)
 }

@@ -43,6 +43,10 @@ type call struct {
 	writeRequestID uint64
 	size           int
 	remainingMs    uint32
+	// cost is the credit that the call takes. It is zero until the call joins a flow.
+	cost int32
+	// creditWait is the call's age when it last left a flow's queue unsent. Until then it had a leader.
+	creditWait time.Duration
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
 	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.

@@ -16,9 +16,6 @@ const (
 	// replica to learn of a leader, before it asks other members or sends a
 	// forwarded request back.
 	electionWait = 200 * time.Millisecond
-	// A large backlog leaves replayFactor times as fast as it arrived. A new leader would otherwise
-	// serve one relay's whole backlog before another's oldest request, which nearly doubles its wait.
-	replayFactor = 2
 )
 
 var noLeader = &pb.Failure{
@@ -86,7 +83,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			waiting = append(waiting, c)
 		case c.mustReturn:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, handedOver)
-		case c.forwarder != 0 || now-c.arrival > holdTimeout:
+		case c.forwarder != 0 || now-c.arrival-c.creditWait > holdTimeout:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		default:
 			outgoing = append(outgoing, c)
@@ -113,29 +110,22 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 		g.forwarder.probeSuspect(ids.NodeID(route.GetLeaderNodeId()), now)
 	}
 	for _, node := range g.listCandidates(route, view, calls[0].(*call).rejectionCount) {
-		shard, count := route.Shard.ShardID(), countReplayable(calls)
-		isSearch := uint64(node) != route.LeaderNodeId && node != view.Leader
-		if isSearch {
-			count = min(len(calls), g.searches.getRoom(shard, now))
+		if uint64(node) == route.LeaderNodeId || node == view.Leader {
+			if calls = g.forwarder.sendToLeader(node, route, calls, now); len(calls) == 0 || g.forwarder.isFull(node) {
+				break
+			}
+			continue
 		}
-		sentCount := count - len(g.forwarder.sendCalls(node, route, calls[:count]))
-		if calls = calls[sentCount:]; isSearch {
-			g.searches.countCalls(shard, sentCount, now)
+		shard := route.Shard.ShardID()
+		count := min(len(calls), g.searches.getRoom(shard, now))
+		unsent := g.forwarder.sendWithoutCredit(node, route, calls[:count])
+		g.searches.countCalls(shard, count-len(unsent), now)
+		if len(unsent) == 0 {
+			return calls[count:]
 		}
-		if sentCount == count || !isSearch && g.forwarder.isFull(node) {
-			break
-		}
+		calls = append(unsent, calls[count:]...)
 	}
 	return calls
-}
-
-// countReplayable returns how many of calls, which are roughly in order of arrival, leave before the next poll.
-func countReplayable(calls []replica.Call) int {
-	count := min(len(calls), maxForwardCalls/4)
-	for end := calls[count-1].(*call).arrival + replayFactor*pollInterval; count < len(calls) && calls[count].(*call).arrival <= end; {
-		count++
-	}
-	return count
 }
 
 // listCandidates orders the other nodes by how likely each is to lead the shard.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,6 @@ import (
 )
 
 const (
-	maxForwardCalls = 512
-	maxForwardBytes = 1 << 20
 	// forwardTimeout is longer than a leader holds a request.
 	forwardTimeout = 4 * time.Second
 	// A node that holds a forward and has answered nothing for silenceTimeout is tried last,
@@ -33,10 +30,12 @@ var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the
 type forwarder struct {
 	gateway *Gateway
 
-	mu      sync.Mutex
-	lastID  uint64 // starts at random, so that a reply to an earlier process matches nothing
-	pending map[uint64]*forward
-	peers   map[ids.NodeID]*forwardPeer
+	mu              sync.Mutex
+	lastID          uint64 // starts at random, so that a reply to an earlier process matches nothing
+	pending         map[uint64]*forward
+	peers           map[ids.NodeID]*forwardPeer
+	flows           flowTable
+	isReleasePosted bool
 }
 
 type forwardPeer struct {
@@ -62,43 +61,26 @@ type forward struct {
 	node  ids.NodeID
 	time  time.Duration
 	route *pb.Route // that calls followed
-	// calls holds nil where a call has been answered.
-	calls       []replica.Call
+	// Its calls are nil where they have been answered.
+	batch
 	remaining   int
 	memoryBytes int
 	// onResult is set for a command. It gets nil if the reply is lost.
 	onResult func(*peerpb.CommandResult)
 }
 
-// sendCalls forwards calls to node, and returns those that were certainly not sent.
-func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.Call) []replica.Call {
-	// A generation that matches nothing asks for the route in the response.
-	generation := uint64(math.MaxUint64)
-	if uint64(node) == route.LeaderNodeId {
-		generation = route.Shard.Generation
+// takeCall removes an unanswered call.
+func (f *forward) takeCall(index int) replica.Call {
+	taken := f.calls[index]
+	f.calls[index], f.remaining = nil, f.remaining-1
+	f.returnCredit(taken)
+	return taken
+}
+
+func (f *forward) returnAllCredit() {
+	for _, c := range f.calls {
+		f.returnCredit(c)
 	}
-	now := f.gateway.Runtime.Elapsed()
-	for len(calls) > 0 {
-		message := &peerpb.Forward{System: route.Shard.ShardID() == ids.SystemShard}
-		copies := make([]pb.Request, min(len(calls), maxForwardCalls))
-		size := 0
-		for index := 0; index < len(copies) && size < maxForwardBytes; index++ {
-			request, copied := calls[index].Request(), &copies[index]
-			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
-			copied.RemainingMs = calls[index].GetDeadline().GetRemainingMs(now)
-			copied.CopyOperation(request)
-			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
-		}
-		count := len(message.Requests)
-		if !f.send(&forward{
-			node: node, route: route, calls: calls[:count:count], remaining: count, memoryBytes: size + count*admission.RequestOverheadBytes,
-		}, message) {
-			break
-		}
-		f.gateway.ForwardedCount.Add(int64(count))
-		calls = calls[count:]
-	}
-	return calls
 }
 
 // send returns false if message was certainly not sent, and pending is the caller's again.
@@ -106,6 +88,7 @@ func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
 	f.mu.Lock()
 	peer := f.getPeerLocked(pending.node)
 	if len(pending.calls) > 0 && !peer.unanswered.HasRoom(0) {
+		pending.returnAllCredit()
 		f.mu.Unlock()
 		return false
 	}
@@ -132,6 +115,7 @@ func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
 
 func (f *forwarder) removeLocked(pending *forward) {
 	delete(f.pending, pending.id)
+	pending.returnAllCredit()
 	f.peers[pending.node].unanswered.Add(-pending.memoryBytes)
 }
 
@@ -145,12 +129,16 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	}
 	for index, response := range reply.Responses {
 		if id := response.Id; id < uint64(len(pending.calls)) && pending.calls[id] != nil {
-			calls[index], pending.calls[id] = pending.calls[id], nil
-			pending.remaining--
+			calls[index] = pending.takeCall(int(id))
 		}
 	}
 	if pending.remaining == 0 {
 		f.removeLocked(pending)
+	}
+	if pending.flow != nil {
+		if pending.flow.window.SetCredit(int(reply.Credit)); pending.flow.hasBacklog() {
+			f.postReleaseLocked()
+		}
 	}
 	f.recordReplyLocked(pending.node, reply)
 	f.mu.Unlock()
@@ -196,7 +184,7 @@ func (g *Gateway) relayResponses(followed *pb.Route, calls []replica.Call, respo
 	}
 	if hasLearned {
 		g.forwarder.expireIfSuspicious()
-		g.waiting.notifyChange()
+		g.NotifyChange()
 	}
 	g.waiting.add(rejected, hasLearned)
 }
@@ -247,8 +235,13 @@ func (f *forwarder) expire() {
 	var lostCalls []replica.Call
 	var queries []routeQuery
 	f.abandon(func(pending *forward) bool {
-		if peer := f.peers[pending.node]; f.isSilent(pending, now) && peer.suspectUntil < now+suspectDuration-silenceTimeout {
-			peer.suspectUntil, silent = now+suspectDuration, append(silent, pending.node)
+		peer := f.peers[pending.node]
+		if f.isSilent(pending, now) {
+			peer.suspectUntil = now + suspectDuration
+		}
+		// A node that is only busy answers the probe before it becomes suspect.
+		if f.isSilent(pending, now+silenceTimeout/2) && now >= peer.nextProbeTime {
+			peer.nextProbeTime, silent = now+silenceTimeout/2, append(silent, pending.node)
 		}
 		if now-pending.time > forwardTimeout {
 			return true
@@ -262,8 +255,7 @@ func (f *forwarder) expire() {
 			if c := element.(*call); !isLate && c.request.IsWrite() {
 				continue
 			} else if route := c.findRoute(); f.isMisdirected(pending, c, route, now) {
-				lostCalls, pending.calls[index] = append(lostCalls, c), nil
-				pending.remaining--
+				lostCalls = append(lostCalls, pending.takeCall(index))
 			} else if isLate {
 				queries = f.gateway.addRouteQuery(queries, routeQuery{route, pending.node})
 			}
@@ -309,6 +301,7 @@ func (f *forwarder) abandon(isLost func(*forward) bool) {
 			f.removeLocked(pending)
 		}
 	}
+	f.postReleaseLocked()
 	f.mu.Unlock()
 
 	var calls []replica.Call

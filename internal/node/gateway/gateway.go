@@ -7,9 +7,13 @@
 //
 // A request is forwarded by its first node only. Any other node serves it or
 // sends it back with what it knows, so requests cannot circle.
+//
+// A forward needs credit from the leader's node. The excess of an overload
+// waits here for it, and is refused here, at no cost to the leader.
 package gateway
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +22,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/credit"
 	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -48,6 +53,8 @@ type Options struct {
 	Routes  *routing.Table
 	// Queues is the memory for requests that wait here, or for another node.
 	Queues *budget.Pool
+	// Rejections counts the requests that get no credit.
+	Rejections *atomic.Int64
 	// GetReplica returns nil if the shard has no replica running here.
 	GetReplica func(ids.ShardID) *replica.Replica
 	// HasSplit reports whether the shard is known here to have cut over.
@@ -74,6 +81,7 @@ type Gateway struct {
 	forwarder forwarder
 	searches  searchLimiter
 	replies   replySender
+	credits   credit.Budget
 	// DescribeNode, once set, answers other nodes' QueryNode.
 	DescribeNode atomic.Pointer[func() *pb.GetNodeResponse]
 
@@ -86,7 +94,7 @@ func New(options Options) *Gateway {
 	g := &Gateway{Options: options, searches: searchLimiter{searches: map[ids.ShardID]search{}}}
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
-		gateway: g, lastID: options.Runtime.Uint64() >> 1,
+		gateway: g, lastID: options.Runtime.Uint64() >> 1, flows: newFlowTable(options.Queues),
 		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),
 	}
 	options.Relays.SendProbe = g.sendProbe
@@ -147,10 +155,14 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 }
 
 // NotifyChange retries the waiting requests, because a route or a leader has changed.
-func (g *Gateway) NotifyChange() { g.waiting.notifyChange() }
+func (g *Gateway) NotifyChange() {
+	g.waiting.notifyChange()
+	g.forwarder.postRelease()
+}
 
 // Tick ends the forwards that got no reply, and checks the relays. The caller runs it several times a second.
 func (g *Gateway) Tick() {
+	g.forwarder.refuseQueuedCalls(g.Runtime.Elapsed(), admission.ExpiredFailure)
 	g.forwarder.expire()
 	g.searches.removeEnded(g.Runtime.Elapsed())
 	g.Advisor.Tick()
@@ -164,6 +176,7 @@ func (g *Gateway) NotifyPeerDown(node ids.NodeID) {
 // Close refuses the requests that wait, now and later.
 func (g *Gateway) Close() {
 	g.waiting.close()
+	g.forwarder.refuseQueuedCalls(math.MaxInt64, noLeader)
 	g.forwarder.abandon(func(*forward) bool { return true })
 }
 
@@ -181,6 +194,15 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	}
 	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
 	transit := admission.MeasureTransit(ids.Timestamp(message.ClockMicros), ids.Timestamp(g.Runtime.Elapsed().Microseconds()))
+	if message.InFlightCost > 0 && len(message.Requests) > 0 {
+		source := credit.Source{Sender: from, Shard: ids.ShardID(message.ShardId)}
+		collector.sample = credit.Sample{Source: source, InFlightCost: int(message.InFlightCost), Transit: transit}
+		collector.arrival, collector.isWrite = g.Runtime.Elapsed(), message.Requests[0].IsWrite()
+		if local := g.GetReplica(source.Shard); local != nil {
+			collector.local = local
+			local.CountWithheld(int(message.OfferedCount) - len(message.Requests))
+		}
+	}
 	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
 }
 

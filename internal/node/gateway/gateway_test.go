@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,7 +48,7 @@ func newFixture(t *testing.T) *fixture {
 	process := f.NewProcess("node")
 	f.Gateway = New(Options{
 		Relays:  relay.Options{Runtime: process},
-		Runtime: process, Self: 9, Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
+		Runtime: process, Self: 9, Rejections: new(atomic.Int64), Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
 		GetReplica:    func(ids.ShardID) *replica.Replica { return nil },
 		HasSplit:      func(ids.ShardID) bool { return false },
 		WithAddresses: func(route *pb.Route) *pb.Route { return route },
@@ -156,12 +157,13 @@ func TestLostReplyRepeatsReadsButNeverWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.submit(newPut(10, "a"), &pb.Request{Id: 11, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
-			first := f.takeMessage(1)
+			write, read := f.takeMessage(1), f.takeMessage(1)
 			test.loseReply(f)
 			second := f.takeMessage(test.nextNode)
 			require.Len(t, second.Forward.Requests, 1)
 			require.False(t, second.Forward.Requests[0].IsWrite())
-			f.answer(first, applied) // too late
+			f.answer(write, applied) // too late
+			f.answer(read, applied)
 			f.answer(second, applied)
 			f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_UNKNOWN, 11: pb.Outcome_OUTCOME_APPLIED})
 		})
@@ -358,20 +360,6 @@ func TestRejectedCallsDoNotDelayBacklogOnceLeaderIsKnown(t *testing.T) {
 	require.Len(t, f.takeMessage(3).Forward.Requests, 100)
 }
 
-func TestLargeBacklogIsReplayedFasterThanItArrived(t *testing.T) {
-	f := newFixture(t)
-	f.unreachable = []ids.NodeID{1, 2, 3}
-	for range 600 {
-		f.submit(newPut(11, "a"))
-		f.RunFor(time.Millisecond)
-	}
-	f.unreachable = nil
-	f.RunFor(pollInterval)
-	require.InDelta(t, 200, f.ForwardedCount.Load(), 150)
-	f.RunFor(600 * time.Millisecond / replayFactor)
-	require.EqualValues(t, 600, f.ForwardedCount.Load())
-}
-
 func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f := newFixture(t)
 	f.submit(&pb.Request{Id: 10, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
@@ -385,7 +373,7 @@ func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f.unreachable = []ids.NodeID{1}
 	f.NotifyPeerDown(1)
 	require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get)
-	f.RunFor(600 * time.Millisecond / replayFactor)
+	f.RunFor(300 * time.Millisecond)
 	require.EqualValues(t, 602, f.ForwardedCount.Load())
 }
 

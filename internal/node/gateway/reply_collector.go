@@ -9,7 +9,9 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/credit"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 // resendInterval is short against the time that a full lane takes to drain.
@@ -27,11 +29,18 @@ type replyCollector struct {
 	gateway *Gateway
 	to      ids.NodeID
 	id      uint64
+	// local is the replica that grants credit. It is nil if the forward took none.
+	local   *replica.Replica
+	isWrite bool
+	sample  credit.Sample
+	arrival time.Duration
 
 	mu        sync.Mutex
 	remaining int
 	responses []*pb.Response
 	size      int
+	// refusalCount is the number of responses that report an overload.
+	refusalCount int
 	// cancelTimer is set while responses wait.
 	cancelTimer func()
 }
@@ -44,6 +53,9 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
+	if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
+		c.refusalCount++
+	}
 	if c.remaining--; c.remaining == 0 || c.size >= maxForwardBytes {
 		c.flushLocked()
 	} else if c.cancelTimer == nil {
@@ -60,9 +72,19 @@ func (c *replyCollector) flushLocked() {
 		c.cancelTimer()
 	}
 	if len(c.responses) > 0 {
-		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses})
+		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses, Credit: c.grantCredit()})
 	}
-	c.responses, c.size, c.cancelTimer = nil, 0, nil
+	c.responses, c.size, c.refusalCount, c.cancelTimer = nil, 0, 0, nil
+}
+
+func (c *replyCollector) grantCredit() uint32 {
+	if c.local == nil {
+		return 0
+	}
+	now := c.gateway.Runtime.Elapsed()
+	c.sample.Residence, c.sample.ServedShare = now-c.arrival, 1-float64(c.refusalCount)/float64(len(c.responses))
+	c.sample.RoundDuration = c.local.GetRoundDuration(c.isWrite)
+	return uint32(c.gateway.credits.GrantCredit(c.sample, now))
 }
 
 // HasRoom makes a peer's reads wait while its lane is full.

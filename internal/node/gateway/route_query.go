@@ -51,7 +51,7 @@ func (g *Gateway) receiveRoutes(responses []*pb.Response) {
 	for _, response := range responses {
 		if g.learnRoutes(response.Routes) {
 			g.forwarder.expire()
-			g.waiting.notifyChange()
+			g.NotifyChange()
 		}
 	}
 }

@@ -1663,7 +1663,13 @@ type Forward struct {
 	// A receiver that does not lead passes command on to the leader, once.
 	MayRelayCommand bool `protobuf:"varint,7,opt,name=may_relay_command,json=mayRelayCommand,proto3" json:"may_relay_command,omitempty"`
 	// The receiver describes its node. An earlier release runs command instead, which is empty.
-	DescribeNode  bool `protobuf:"varint,8,opt,name=describe_node,json=describeNode,proto3" json:"describe_node,omitempty"`
+	DescribeNode bool `protobuf:"varint,8,opt,name=describe_node,json=describeNode,proto3" json:"describe_node,omitempty"`
+	// The shard to which the sender routed requests.
+	ShardId uint64 `protobuf:"varint,30,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The cost that the requests' flow has in flight, these included. Zero if they take no credit.
+	InFlightCost uint32 `protobuf:"varint,31,opt,name=in_flight_cost,json=inFlightCost,proto3" json:"in_flight_cost,omitempty"`
+	// The number of requests that have joined the flow since its last forward, sent or not.
+	OfferedCount  uint32 `protobuf:"varint,32,opt,name=offered_count,json=offeredCount,proto3" json:"offered_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1754,14 +1760,37 @@ func (x *Forward) GetDescribeNode() bool {
 	return false
 }
 
+func (x *Forward) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Forward) GetInFlightCost() uint32 {
+	if x != nil {
+		return x.InFlightCost
+	}
+	return 0
+}
+
+func (x *Forward) GetOfferedCount() uint32 {
+	if x != nil {
+		return x.OfferedCount
+	}
+	return 0
+}
+
 type ForwardReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Responses []*v1.Response         `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
 	Result    *CommandResult         `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// The sender's monotonic clock.
-	ClockMicros   int64         `protobuf:"varint,4,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
-	Probe         *ForwardProbe `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	ClockMicros int64         `protobuf:"varint,4,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	Probe       *ForwardProbe `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The cost that the forward's flow may have in flight from now on.
+	Credit        uint32 `protobuf:"varint,30,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1829,6 +1858,13 @@ func (x *ForwardReply) GetProbe() *ForwardProbe {
 		return x.Probe
 	}
 	return nil
+}
+
+func (x *ForwardReply) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
 }
 
 // ForwardProbe tests the path of forwarded requests.
@@ -3013,7 +3049,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\x05 \x01(\rR\tageMicros\x120\n" +
 	"\x14message_delay_micros\x18\x06 \x01(\rR\x12messageDelayMicros\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\"\xbf\x02\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"\xa5\x03\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
@@ -3022,13 +3058,17 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\x123\n" +
 	"\x05probe\x18\x06 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12*\n" +
 	"\x11may_relay_command\x18\a \x01(\bR\x0fmayRelayCommand\x12#\n" +
-	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\"\xe2\x01\n" +
+	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\x12\x19\n" +
+	"\bshard_id\x18\x1e \x01(\x04R\ashardId\x12$\n" +
+	"\x0ein_flight_cost\x18\x1f \x01(\rR\finFlightCost\x12#\n" +
+	"\roffered_count\x18  \x01(\rR\fofferedCount\"\xfa\x01\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
 	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12!\n" +
 	"\fclock_micros\x18\x04 \x01(\x03R\vclockMicros\x123\n" +
-	"\x05probe\x18\x05 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\"\x82\x01\n" +
+	"\x05probe\x18\x05 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12\x16\n" +
+	"\x06credit\x18\x1e \x01(\rR\x06credit\"\x82\x01\n" +
 	"\fForwardProbe\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x17\n" +

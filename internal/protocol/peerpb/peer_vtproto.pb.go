@@ -460,6 +460,9 @@ func (m *Forward) CloneVT() *Forward {
 	r.Probe = m.Probe.CloneVT()
 	r.MayRelayCommand = m.MayRelayCommand
 	r.DescribeNode = m.DescribeNode
+	r.ShardId = m.ShardId
+	r.InFlightCost = m.InFlightCost
+	r.OfferedCount = m.OfferedCount
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v1.Request, len(rhs))
 		for k, v := range rhs {
@@ -491,6 +494,7 @@ func (m *ForwardReply) CloneVT() *ForwardReply {
 	r.Result = m.Result.CloneVT()
 	r.ClockMicros = m.ClockMicros
 	r.Probe = m.Probe.CloneVT()
+	r.Credit = m.Credit
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*v1.Response, len(rhs))
 		for k, v := range rhs {
@@ -1603,6 +1607,15 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	if this.DescribeNode != that.DescribeNode {
 		return false
 	}
+	if this.ShardId != that.ShardId {
+		return false
+	}
+	if this.InFlightCost != that.InFlightCost {
+		return false
+	}
+	if this.OfferedCount != that.OfferedCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1650,6 +1663,9 @@ func (this *ForwardReply) EqualVT(that *ForwardReply) bool {
 		return false
 	}
 	if !this.Probe.EqualVT(that.Probe) {
+		return false
+	}
+	if this.Credit != that.Credit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3690,6 +3706,27 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfferedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.InFlightCost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InFlightCost))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ShardId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DescribeNode {
 		i--
 		if m.DescribeNode {
@@ -3806,6 +3843,13 @@ func (m *ForwardReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Credit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Probe != nil {
 		size, err := m.Probe.MarshalToSizedBufferVT(dAtA[:i])
@@ -5470,6 +5514,15 @@ func (m *Forward) SizeVT() (n int) {
 	if m.DescribeNode {
 		n += 2
 	}
+	if m.ShardId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardId))
+	}
+	if m.InFlightCost != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InFlightCost))
+	}
+	if m.OfferedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5505,6 +5558,9 @@ func (m *ForwardReply) SizeVT() (n int) {
 	if m.Probe != nil {
 		l = m.Probe.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Credit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Credit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9480,6 +9536,63 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DescribeNode = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
+			}
+			m.ShardId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InFlightCost", wireType)
+			}
+			m.InFlightCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InFlightCost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferedCount", wireType)
+			}
+			m.OfferedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfferedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9683,6 +9796,25 @@ func (m *ForwardReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
+			}
+			m.Credit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15507,6 +15639,63 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DescribeNode = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
+			}
+			m.ShardId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InFlightCost", wireType)
+			}
+			m.InFlightCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InFlightCost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferedCount", wireType)
+			}
+			m.OfferedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfferedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15710,6 +15899,25 @@ func (m *ForwardReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
+			}
+			m.Credit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

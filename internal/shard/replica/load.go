@@ -34,8 +34,10 @@ type loadWindow struct {
 	scanCount, scanBytes                         int
 	// arrivalCount includes the requests that are refused, and observedCost only those that the sampler saw.
 	arrivalCount, rejectionCount, observedCost int
-	tickCount                                  int
-	totalStepWait, minReadWait, minWriteWait   time.Duration
+	// withheldCount is the sum of Replica.CountWithheld.
+	withheldCount                            int
+	tickCount                                int
+	totalStepWait, minReadWait, minWriteWait time.Duration
 }
 
 func newLoadWindow(start time.Duration) loadWindow {
@@ -103,7 +105,7 @@ func getMeanLoad(windows []loadWindow) *pb.ShardLoad {
 		load.ReadsPerSecond += float64(w.readCount) / seconds
 		load.ReadBytesPerSecond += float64(w.readBytes) / seconds
 		load.RejectionsPerSecond += float64(w.rejectionCount) / seconds
-		load.ArrivalsPerSecond += float64(w.arrivalCount) / seconds
+		load.ArrivalsPerSecond += float64(max(w.arrivalCount+w.withheldCount, 0)) / seconds
 	}
 	return load
 }
@@ -116,6 +118,7 @@ func (m *loadMonitor) recordStepWait(wait time.Duration) {
 
 func (m *loadMonitor) tick() {
 	l, w := m.leader, &m.window
+	w.withheldCount += int(l.replica.flowSignals.withheldCount.Swap(0))
 	w.minWriteWait = min(w.minWriteWait, m.writeWait)
 	w.minReadWait = min(w.minReadWait,
 		max(l.reads.classes[cheapReads].queue.GetDelay(l.now), l.reads.classes[costlyReads].queue.GetDelay(l.now)))

@@ -16,14 +16,12 @@ import (
 type readClass int
 
 const (
-	// cheapReads are gets of up to maxCheapKeyCount keys.
 	cheapReads readClass = iota
 	costlyReads
 	readClassCount
 )
 
 const (
-	maxCheapKeyCount = 128
 	// maxJobBytes bounds the keys of one job to a few hundred.
 	maxJobBytes = 16 << 10
 	// A response is charged once its size is known. Until then its task holds up to
@@ -51,7 +49,7 @@ func NewReadSchedulers(runtime env.Runtime, limits budget.Limits) ReadSchedulers
 }
 
 func getReadClass(call Call) readClass {
-	if get := call.Request().Get; get != nil && len(get.Keys) <= maxCheapKeyCount {
+	if admission.GetClass(call.Request(), call.GetSize()) == admission.CheapReads {
 		return cheapReads
 	}
 	return costlyReads

@@ -80,6 +80,7 @@ func (p *readPipeline) advanceRounds() {
 		p.classes[class].queue.Update(l.now)
 	}
 	for len(p.rounds) > 0 && p.rounds[0].index != 0 && p.rounds[0].index <= applied.Entry.Index {
+		l.replica.flowSignals.readRoundDuration.addSample(l.now - p.rounds[0].time)
 		for _, call := range p.finishRound(true) {
 			if failure := p.classes[getReadClass(call)].queue.Push(call); failure != nil {
 				l.reject(failure, call)

@@ -49,8 +49,9 @@ type Replica struct {
 	// unservedTicks counts the calls of Tick since the Raft queue last ran one.
 	unservedTicks atomic.Int32
 	// watchTicks is how much longer a quiescent follower watches its leader's node.
-	watchTicks atomic.Int32
-	shedder    writeShedder
+	watchTicks  atomic.Int32
+	shedder     writeShedder
+	flowSignals flowSignals
 
 	// The Raft queue owns the rest.
 	applied        appliedReport

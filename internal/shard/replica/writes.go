@@ -37,7 +37,9 @@ type writePipeline struct {
 }
 
 func (w *writePipeline) admit(call Call) {
-	if failure := w.queue.Push(call); failure != nil {
+	if failure := w.queue.Push(call); failure != nil && call.Request().Kind().BypassesAdmission {
+		w.queue.Requeue([]Call{call})
+	} else if failure != nil {
 		w.leader.rejectExcess(failure, call)
 	}
 }
@@ -192,6 +194,7 @@ func (w *writePipeline) respondCommitted() {
 	l := w.leader
 	for committed := w.PopCommitted(l.group.commit, l.now); committed != nil; committed = w.PopCommitted(l.group.commit, l.now) {
 		l.load.recordCommit(committed.Time-committed.Arrival, l.now-committed.Time)
+		l.replica.flowSignals.commitDuration.addSample(l.now - committed.Time)
 		w.queue.Execution.CountFinished(len(committed.Calls))
 		if len(committed.Calls) < minHandoffCalls {
 			respondEvaluated(committed, &l.shared.Counters)

@@ -1,0 +1,44 @@
+package admission
+
+import pb "github.com/finchline/splitkv/api/splitkv/v1"
+
+// Class separates a shard's requests by cost. Each class waits and is refused apart from
+// the others, so that a bulk load delays no seat hold, and a flood of scans no get.
+type Class uint8
+
+// The classes.
+const (
+	SmallWrites Class = iota
+	LargeWrites
+	CheapReads
+	CostlyReads
+	// UrgentRequests finish work that has been admitted. They need no credit, and no queue refuses them.
+	UrgentRequests
+	ClassCount
+)
+
+const (
+	// MinLargeWriteBytes is the size from which a write is large.
+	MinLargeWriteBytes = 16 << 10
+	maxCheapKeyCount   = 128
+)
+
+// GetClass returns the class of request, whose Item.GetSize is size.
+func GetClass(request *pb.Request, size int) Class {
+	switch kind := request.Kind(); {
+	case kind.BypassesAdmission:
+		return UrgentRequests
+	case kind.IsWrite:
+		return getWriteClass(size)
+	case !kind.ReadsRange && request.CountElements().Keys <= maxCheapKeyCount:
+		return CheapReads
+	}
+	return CostlyReads
+}
+
+func getWriteClass(size int) Class {
+	if size >= MinLargeWriteBytes {
+		return LargeWrites
+	}
+	return SmallWrites
+}

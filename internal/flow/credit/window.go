@@ -1,0 +1,71 @@
+package credit
+
+import (
+	"cmp"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+const (
+	// InitialCost is what a sender may have in flight to a node before any reply.
+	InitialCost = 1024
+	// minInitialCost is what a new flow may send although others have used that up.
+	minInitialCost = InitialCost / 32
+
+	// A small request costs 1. Receiving bytesPerCost more bytes, or looking up keysPerCost more keys, takes about as long.
+	bytesPerCost, keysPerCost = 8 << 10, 4
+	// scanCost is an estimate, since a scan's sender does not know the size of the response.
+	scanCost = 16
+)
+
+// GetCost returns the credit that request takes. size is the bytes of its keys and values.
+func GetCost(request *pb.Request, size int) int {
+	switch kind := request.Kind(); {
+	case kind.IsWrite:
+		return 1 + size/bytesPerCost
+	case kind.ReadsRange:
+		return scanCost
+	}
+	return 1 + request.CountElements().Keys/keysPerCost
+}
+
+// InitialPool is the credit of one sender's flows to one node until their first replies. They
+// share it, so that the children of a split do not multiply it. The zero InitialPool is unused.
+type InitialPool struct{ usedCost int }
+
+// NewWindow returns the Window of a new flow.
+func (p *InitialPool) NewWindow() Window { return Window{pool: p, creditCost: minInitialCost} }
+
+// Window is a sender's account of one flow.
+type Window struct {
+	inFlightCost, creditCost int
+	// pool is nil from the first reply on.
+	pool *InitialPool
+}
+
+// GetFreeCost returns the unused credit. While it is positive, a request of any cost
+// may be sent, so an idle flow can always send one.
+func (w *Window) GetFreeCost() int {
+	if w.pool != nil {
+		return max(w.creditCost-w.inFlightCost, InitialCost-w.pool.usedCost)
+	}
+	return w.creditCost - w.inFlightCost
+}
+
+// GetInFlightCost returns the cost of the unanswered requests.
+func (w *Window) GetInFlightCost() int { return w.inFlightCost }
+
+// AddInFlight counts requests that are sent, or with a negative cost, that have ended.
+func (w *Window) AddInFlight(cost int) {
+	if w.inFlightCost += cost; w.pool != nil {
+		w.pool.usedCost += cost
+	}
+}
+
+// SetCredit takes the credit of a reply, which is zero if the reply states none.
+func (w *Window) SetCredit(cost int) {
+	if w.pool != nil {
+		w.pool.usedCost -= w.inFlightCost
+	}
+	w.creditCost, w.pool = cmp.Or(cost, InitialCost), nil
+}

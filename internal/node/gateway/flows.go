@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+// The limits of one forward.
+const (
+	maxForwardCalls = 512
+	maxForwardBytes = 1 << 20
+)
+
+type flowKey struct {
+	node  ids.NodeID
+	shard ids.ShardID
+	class admission.Class
+}
+
+// flow is the calls of one class that this node forwards to one shard's leader.
+type flow struct {
+	flowKey
+	window credit.Window
+	// queue holds the calls that wait for credit. It is nil until one has.
+	queue *admission.Queue[replica.Call]
+	// offeredCount is the number of new calls since the last forward.
+	offeredCount int
+}
+
+// flowTable decides which calls have credit, and holds the others. It is not safe for concurrent use.
+type flowTable struct {
+	pool  *budget.Pool
+	flows map[flowKey]*flow
+	// queued has the flows with a queue, in a deterministic order.
+	queued       []*flow
+	initialPools map[ids.NodeID]*credit.InitialPool
+}
+
+// batch is the calls of one forward.
+type batch struct {
+	calls []replica.Call
+	// flow is nil if the calls take no credit. The other fields are those of peerpb.Forward.
+	flow                       *flow
+	inFlightCost, offeredCount int
+}
+
+type refusal struct {
+	call    replica.Call
+	failure *pb.Failure
+}
+
+func newFlowTable(pool *budget.Pool) flowTable {
+	return flowTable{pool: pool, flows: map[flowKey]*flow{}, initialPools: map[ids.NodeID]*credit.InitialPool{}}
+}
+
+// admitCalls takes credit for as many of calls as have it, and queues or refuses the others.
+func (t *flowTable) admitCalls(key flowKey, calls []replica.Call, now time.Duration) (batches []batch, refusals []refusal) {
+	f := t.flows[key]
+	if f == nil {
+		if t.initialPools[key.node] == nil {
+			t.initialPools[key.node] = &credit.InitialPool{}
+		}
+		f = &flow{flowKey: key, window: t.initialPools[key.node].NewWindow()}
+		t.flows[key] = f
+	}
+	for _, element := range calls {
+		// A backlog that moves to a new leader is no new demand.
+		if c := element.(*call); c.cost == 0 {
+			c.cost, f.offeredCount = int32(credit.GetCost(c.request, c.size)), f.offeredCount+1
+		}
+	}
+	for len(calls) > 0 && f.window.GetFreeCost() > 0 && !f.hasBacklog() {
+		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
+		batches, calls = append(batches, next), calls[len(next.calls):]
+	}
+	if len(calls) > 0 {
+		refusals = t.enqueueCalls(f, calls, now)
+	}
+	return batches, refusals
+}
+
+// countForwardable returns how many of calls fit in one forward. The last may exceed freeCost.
+func countForwardable(calls []replica.Call, freeCost int) (count int) {
+	for size := 0; count < min(len(calls), maxForwardCalls) && size < maxForwardBytes && freeCost > 0; count++ {
+		c := calls[count].(*call)
+		size, freeCost = size+c.size, freeCost-int(c.cost)
+	}
+	return count
+}
+
+func (f *flow) hasBacklog() bool { return f.queue != nil && f.queue.Len() > 0 }
+
+func (f *flow) takeCredit(calls []replica.Call) batch {
+	for _, c := range calls {
+		f.window.AddInFlight(int(c.(*call).cost))
+	}
+	taken := batch{calls: slices.Clip(calls), flow: f, inFlightCost: f.window.GetInFlightCost(), offeredCount: f.offeredCount}
+	f.offeredCount = 0
+	return taken
+}
+
+// returnCredit follows the end of one of the batch's calls. It skips nil.
+func (b *batch) returnCredit(ended replica.Call) {
+	if b.flow != nil && ended != nil {
+		b.flow.window.AddInFlight(-int(ended.(*call).cost))
+	}
+}
+
+func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call, now time.Duration) (refusals []refusal) {
+	if f.queue == nil {
+		f.queue, t.queued = admission.NewSenderQueue[replica.Call](t.pool), append(t.queued, f)
+	}
+	f.queue.Update(now)
+	// These are older than the whole queue: they were sent back, or their forward was lost.
+	var returned []replica.Call
+	for _, element := range calls {
+		c := element.(*call)
+		if f.hasBacklog() && now-c.arrival > f.queue.GetDelay(now) {
+			returned = append(returned, c.detachFromBatch())
+		} else if failure := f.queue.CheckPush(c.GetDeadline()); failure != nil {
+			refusals = append(refusals, refusal{c, failure})
+		} else {
+			f.queue.Append(c.detachFromBatch())
+		}
+	}
+	f.queue.Requeue(returned)
+	f.queue.Update(now)
+	return refusals
+}
+
+// releaseCalls takes credit for as many of the queued calls as have it, and removes those that have expired.
+func (f *flow) releaseCalls(now time.Duration) (batches []batch, expired []replica.Call) {
+	var calls []replica.Call
+	freeCost := f.window.GetFreeCost()
+	calls, expired = f.queue.PopWhile(func(next replica.Call) bool {
+		hasCredit := freeCost > 0
+		freeCost -= int(next.(*call).cost)
+		return hasCredit
+	}, now)
+	f.queue.Update(now)
+	for len(calls) > 0 {
+		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
+		batches, calls = append(batches, next), calls[len(next.calls):]
+	}
+	return batches, expired
+}
+
+// removeIdleFlows forgets the flows without calls, whose credit would grow stale.
+func (t *flowTable) removeIdleFlows() {
+	isIdle := func(f *flow) bool { return f.window.GetInFlightCost() == 0 && !f.hasBacklog() }
+	t.queued = slices.DeleteFunc(t.queued, isIdle)
+	maps.DeleteFunc(t.flows, func(_ flowKey, f *flow) bool { return isIdle(f) })
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// grantPuts answers the first request of message, with credit for putCount puts.
+func (f *fixture) grantPuts(message *peerpb.Message, putCount int) {
+	f.ReceiveReply(&peerpb.ForwardReply{Id: message.Forward.Id, Responses: []*pb.Response{applied.CloneVT()}, Credit: uint32(putCount)})
+}
+
+// newFixtureWithoutCredit returns the unanswered forward, of request 1, that takes all credit for small writes.
+func newFixtureWithoutCredit(t *testing.T) (*fixture, *peerpb.Message) {
+	f := newFixture(t)
+	f.submit(newPut(0, "a"))
+	f.grantPuts(f.takeMessage(1), 1)
+	f.responses = nil
+	f.submit(newPut(1, "a"))
+	return f, f.takeMessage(1)
+}
+
+func TestCreditReleasesOldestCallsAndReportsDemand(t *testing.T) {
+	f, first := newFixtureWithoutCredit(t)
+	f.submit(newPut(2, "b"), newPut(3, "c"))
+	f.submit(newPut(4, "d"))
+	f.RunFor(5 * pollInterval)
+	require.Empty(t, f.sent)
+
+	f.grantPuts(first, 2)
+	second := f.takeMessage(1).Forward
+	require.Len(t, second.Requests, 2)
+	require.Equal(t, "b", string(second.Requests[0].FirstKey()))
+	require.EqualValues(t, 2, second.InFlightCost)
+	require.EqualValues(t, 3, second.OfferedCount)
+	f.RunFor(5 * pollInterval)
+	require.Empty(t, f.sent)
+}
+
+func TestFlowWithoutCreditDelaysNoOtherClassOrShard(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	f.submit(newPut(2, "b"), &pb.Request{Id: 3, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
+	require.NotNil(t, f.takeMessage(1).Forward.Requests[0].Get)
+	f.Routes.Update(newRoute(uint64(ids.SystemShard), 1, 1, 1, "", ""))
+	f.ExecuteSystem(newPut(4, "a"), ResponderFunc(func(*pb.Response) {}))
+	require.True(t, f.takeMessage(1).Forward.System)
+}
+
+func TestCallWithoutCreditEndsRejected(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	request := newPut(2, "b")
+	request.RemainingMs = 200
+	f.submit(request, newPut(3, "c"))
+	f.RunFor(101 * time.Millisecond)
+	f.Tick()
+	require.Len(t, f.responses, 1)
+	require.Equal(t, admission.ExpiredFailure, f.responses[0].Failure)
+	f.Close()
+	f.requireOutcomes(map[uint64]pb.Outcome{1: pb.Outcome_OUTCOME_UNKNOWN, 2: pb.Outcome_OUTCOME_REJECTED, 3: pb.Outcome_OUTCOME_REJECTED})
+	require.Empty(t, f.forwarder.flows.flows)
+}
+
+func TestCallsWithoutCreditFollowASplitAfterTheHoldTimeout(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	f.submit(newPut(2, "b"), newPut(3, "z"))
+	f.RunFor(holdTimeout + pollInterval)
+	f.Routes.Update(newRoute(3, 2, 2, 2, "", "m"))
+	f.Routes.Update(newRoute(4, 2, 3, 2, "m", ""))
+	f.NotifyChange()
+	require.Zero(t, f.takeMessage(2).Forward.OfferedCount, "a backlog is no new demand")
+	require.Equal(t, "z", string(f.takeMessage(3).Forward.Requests[0].FirstKey()))
+}
+
+func TestRepeatedCallPassesCallsWithoutCredit(t *testing.T) {
+	f, first := newFixtureWithoutCredit(t)
+	f.RunFor(time.Millisecond)
+	f.submit(newPut(2, "b"), newPut(3, "c"))
+	f.ReceiveReply(&peerpb.ForwardReply{
+		Id: first.Forward.Id, Responses: []*pb.Response{{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: noLeader}}, Credit: 1,
+	})
+	second := f.takeMessage(1)
+	f.RunFor(2 * pollInterval)
+	f.grantPuts(second, 1)
+	require.Equal(t, "a", string(f.takeMessage(1).Forward.Requests[0].FirstKey()))
+}
+
+func TestNewLeaderGetsOnlyTheInitialCreditOfABacklog(t *testing.T) {
+	const scanCount = 600
+	f, scan := newFixture(t), &pb.Request{Scan: &pb.ScanRequest{Start: []byte("a")}}
+	f.unreachable = []ids.NodeID{1, 2, 3}
+	for range scanCount {
+		f.submit(scan)
+		f.RunFor(time.Millisecond)
+	}
+	f.unreachable = nil
+	f.RunFor(5 * pollInterval)
+	require.InDelta(t, credit.InitialCost/credit.GetCost(scan, 0), f.ForwardedCount.Load(), 1)
+	for len(f.responses) < scanCount {
+		f.answer(f.takeMessage(1), applied)
+	}
+	require.EqualValues(t, scanCount, f.ForwardedCount.Load())
+}

@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+// sendToLeader forwards the calls that have credit to node, and makes the others wait
+// for it. It returns those that had credit and were certainly not sent.
+func (f *forwarder) sendToLeader(node ids.NodeID, route *pb.Route, calls []replica.Call, now time.Duration) (unsent []replica.Call) {
+	for len(calls) > 0 {
+		class, classCalls, otherCalls := partitionByFirstClass(calls)
+		if calls = otherCalls; class == admission.UrgentRequests {
+			unsent = append(unsent, f.sendWithoutCredit(node, route, classCalls)...)
+			continue
+		}
+		f.mu.Lock()
+		batches, refusals := f.flows.admitCalls(flowKey{node, route.Shard.ShardID(), class}, classCalls, now)
+		f.mu.Unlock()
+		unsent = append(unsent, f.sendBatches(node, route, batches)...)
+		for _, refused := range refusals {
+			f.gateway.refuseCalls(refused.failure, refused.call)
+		}
+	}
+	if len(unsent) > 0 { // Their credit is free again.
+		f.postRelease()
+	}
+	return unsent
+}
+
+// partitionByFirstClass separates the calls of the first one's class, in place, from the others. Both keep their order.
+func partitionByFirstClass(calls []replica.Call) (class admission.Class, matching, others []replica.Call) {
+	class, matching = admission.GetClass(calls[0].Request(), calls[0].GetSize()), calls[:1]
+	for _, c := range calls[1:] {
+		if admission.GetClass(c.Request(), c.GetSize()) == class {
+			matching = append(matching, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	return class, matching, others
+}
+
+// sendWithoutCredit forwards calls to node, and returns those that were certainly not sent.
+func (f *forwarder) sendWithoutCredit(node ids.NodeID, route *pb.Route, calls []replica.Call) []replica.Call {
+	var batches []batch
+	for len(calls) > 0 {
+		count := countForwardable(calls, math.MaxInt)
+		batches, calls = append(batches, batch{calls: calls[:count:count]}), calls[count:]
+	}
+	return f.sendBatches(node, route, batches)
+}
+
+// sendBatches returns the calls that were certainly not sent.
+func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batch) (unsent []replica.Call) {
+	// A generation that matches nothing asks for the route in the response.
+	generation := uint64(math.MaxUint64)
+	if uint64(node) == route.LeaderNodeId {
+		generation = route.Shard.Generation
+	}
+	now := f.gateway.Runtime.Elapsed()
+	for _, next := range batches {
+		count, size := len(next.calls), 0
+		message := &peerpb.Forward{
+			System: route.Shard.ShardID() == ids.SystemShard, Requests: make([]*pb.Request, count),
+			ShardId: route.Shard.Id, InFlightCost: uint32(next.inFlightCost), OfferedCount: uint32(next.offeredCount),
+		}
+		copies := make([]pb.Request, count)
+		for index, c := range next.calls {
+			request, copied := c.Request(), &copies[index]
+			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
+			copied.RemainingMs = c.GetDeadline().GetRemainingMs(now)
+			copied.CopyOperation(request)
+			message.Requests[index], size = copied, size+copied.SizeVT()
+		}
+		pending := &forward{batch: next, node: node, route: route, remaining: count, memoryBytes: size + count*admission.RequestOverheadBytes}
+		if f.send(pending, message) {
+			f.gateway.ForwardedCount.Add(int64(count))
+		} else {
+			unsent = append(unsent, next.calls...)
+		}
+	}
+	return unsent
+}
+
+// postReleaseLocked schedules releaseQueuedCalls. All replies of one frame so release one forward for each flow.
+func (f *forwarder) postReleaseLocked() {
+	if len(f.flows.queued) > 0 && !f.isReleasePosted {
+		f.isReleasePosted = true
+		f.gateway.Runtime.Go(f.releaseQueuedCalls)
+	}
+}
+
+func (f *forwarder) postRelease() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.postReleaseLocked()
+}
+
+// releaseQueuedCalls sends the calls that have got credit, and dispatches again those whose shard or leader has changed.
+func (f *forwarder) releaseQueuedCalls() {
+	f.mu.Lock()
+	flows := slices.Clone(f.flows.queued)
+	f.isReleasePosted = false
+	f.mu.Unlock()
+	for _, queued := range flows {
+		route, now := f.gateway.findRouteLedBy(queued.node, queued.shard), f.gateway.Runtime.Elapsed()
+		var returned []replica.Call
+		if route != nil {
+			returned = f.releaseFlow(queued, route, now)
+		}
+		// After a failed send, no reply would release the rest.
+		if route == nil || len(returned) > 0 {
+			f.mu.Lock()
+			returned = append(returned, queued.queue.RemoveAll()...)
+			f.mu.Unlock()
+		}
+		for _, c := range returned {
+			c.(*call).creditWait = now - c.(*call).arrival
+		}
+		f.gateway.waiting.add(returned, route == nil)
+	}
+}
+
+// releaseFlow returns the calls that had credit and were certainly not sent.
+func (f *forwarder) releaseFlow(queued *flow, route *pb.Route, now time.Duration) []replica.Call {
+	f.mu.Lock()
+	batches, expired := queued.releaseCalls(now)
+	f.mu.Unlock()
+	f.gateway.refuseCalls(admission.ExpiredFailure, expired...)
+	return f.sendBatches(queued.node, route, batches)
+}
+
+// findRouteLedBy returns nil unless node is still taken to lead shard.
+func (g *Gateway) findRouteLedBy(node ids.NodeID, shard ids.ShardID) *pb.Route {
+	route, local := g.Routes.Get(shard), g.GetReplica(shard)
+	if route.GetLeaderNodeId() == uint64(node) || local != nil && local.View().Leader == node {
+		return route
+	}
+	return nil
+}
+
+// refuseQueuedCalls refuses the calls that wait for credit, and expire before cutoff.
+func (f *forwarder) refuseQueuedCalls(cutoff time.Duration, failure *pb.Failure) {
+	var expired []replica.Call
+	now := f.gateway.Runtime.Elapsed()
+	f.mu.Lock()
+	for _, queued := range f.flows.queued {
+		expired = append(expired, queued.queue.RemoveExpired(cutoff)...)
+		queued.queue.Update(now)
+	}
+	f.flows.removeIdleFlows()
+	f.mu.Unlock()
+	f.gateway.refuseCalls(failure, expired...)
+}
+
+// refuseCalls ends calls for which their leader had no credit.
+func (g *Gateway) refuseCalls(failure *pb.Failure, calls ...replica.Call) {
+	g.Rejections.Add(int64(len(calls)))
+	for _, c := range calls {
+		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+	}
+}

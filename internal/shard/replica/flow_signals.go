@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// flowSignals is what a leader and its node's gateway tell each other about credits.
+type flowSignals struct {
+	commitDuration, readRoundDuration smoothedDuration
+	withheldCount                     atomic.Int64
+}
+
+// smoothedDuration is an exponentially weighted mean with one writer.
+type smoothedDuration struct{ nanoseconds atomic.Int64 }
+
+func (d *smoothedDuration) addSample(sample time.Duration) {
+	if mean := time.Duration(d.nanoseconds.Load()); mean != 0 {
+		sample = mean + (sample-mean)/8
+	}
+	d.nanoseconds.Store(int64(sample))
+}
+
+// GetRoundDuration returns how long the replica, as the leader, has lately taken to commit an entry or to confirm reads.
+func (r *Replica) GetRoundDuration(isWrite bool) time.Duration {
+	if isWrite {
+		return time.Duration(r.flowSignals.commitDuration.nanoseconds.Load())
+	}
+	return time.Duration(r.flowSignals.readRoundDuration.nanoseconds.Load())
+}
+
+// CountWithheld adds requests that a gateway has not forwarded, for lack of credit, to the
+// shard's demand, by which placement sizes its relief. count is negative while a backlog drains.
+func (r *Replica) CountWithheld(count int) {
+	if count != 0 && r.View().IsLeader {
+		r.flowSignals.withheldCount.Add(int64(count))
+	}
+}
