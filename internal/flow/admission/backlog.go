@@ -41,6 +41,8 @@ type Backlog struct {
 	// servedBytes decays with rateWindow, as of updateTime.
 	servedBytes float64
 	updateTime  time.Duration
+	// graceDuration is how long a backlog must stand to be an overload for any timeout.
+	graceDuration time.Duration
 }
 
 // update takes the queue's size and the wait of its oldest request.
@@ -50,7 +52,7 @@ func (b *Backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
 	if isDraining := delay < standingDelay || queuedBytes < b.peakBytes/4*3; isDraining && now >= b.refusingUntil {
 		b.start, b.peakBytes = now, queuedBytes
 	}
-	if delay < standingDelay {
+	if delay < standingDelay || now-b.start < b.graceDuration {
 		return 0
 	}
 	// The oldest request's wait lags behind admission, so a rule on it would let the queue run empty.

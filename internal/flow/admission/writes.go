@@ -74,6 +74,15 @@ func (w *WriteQueue[T]) Update(executingCount int, age, now time.Duration) {
 	}
 }
 
+// SetNetworkDelay takes the time by which round trips to the followers have grown. A backlog
+// is no overload until the windows of replication have had a few of them to grow too.
+func (w *WriteQueue[T]) SetNetworkDelay(delay time.Duration) {
+	const roundTripCount = 8
+	for _, queue := range w.queues {
+		queue.backlog.graceDuration = roundTripCount * delay
+	}
+}
+
 // CopyPolicy returns nil unless the queue has refused a write recently.
 func (w *WriteQueue[T]) CopyPolicy() *WritePolicy {
 	if w.updateTime >= w.refusingUntil {

@@ -222,6 +222,7 @@ func (l *leader) tick() {
 	l.followers.tick()
 	l.catchUp.tick()
 	l.clockGate.expireWrites()
+	l.writes.queue.SetNetworkDelay(l.shared.Peers.GetQueueingDelay())
 	l.writes.expire()
 	l.reads.expire()
 	l.checkProgress()
