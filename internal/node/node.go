@@ -77,7 +77,7 @@ type Options struct {
 	SetDiskUrgency func(float64)
 	// Budget defaults to that of a small machine.
 	Budget *budget.Budget
-	// MaxClusterVersion, if set, makes the node act as a release that knows no higher version.
+	// MaxClusterVersion, if set, is the highest cluster version that the node accepts.
 	MaxClusterVersion ids.ClusterVersion
 	// OnFailure reports an error after which the process must exit.
 	OnFailure func(error)

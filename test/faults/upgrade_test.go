@@ -26,7 +26,7 @@ func (a *audit) waitForClusterVersion(expected ids.ClusterVersion) {
 }
 
 // TestRollingUpgrade upgrades one node at a time under load. Each mixture of
-// releases moves a replica, and splits while a node fails.
+// releases moves a replica, splits while a node fails, and serves an on-sale of the released client.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	released, installed := harness.BuildRelease(t, harness.PreviousRelease), filepath.Join(t.TempDir(), "splitkv")
@@ -46,10 +46,11 @@ func TestRollingUpgrade(t *testing.T) {
 		if index == nodeCount-1 {
 			require.NoError(t, restartOn(released, 0), "a node can return until the last one is upgraded")
 			a.runSplit(splitPlan{})
+			a.runOnSale(released, "--split-at=1s", func() {})
 			require.NoError(t, restartOn(harness.GetBinary(t), 0))
 			a.waitForRepair()
 		}
-		require.NoError(t, restartOn(harness.GetBinary(t), index))
+		a.runOnSale(released, "--no-split", func() { require.NoError(t, restartOn(harness.GetBinary(t), index)) })
 	}
 	a.waitForClusterVersion(ids.MaxClusterVersion)
 	a.runSplit(newRandomPlan(&partition))
@@ -62,10 +63,28 @@ func TestRollingUpgrade(t *testing.T) {
 	a.restart(0)
 	a.waitForRepair()
 
-	// The released client and its checker, through a split that the released command begins.
-	output, err = exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
-		"--endpoints", strings.Join(a.cluster.Endpoints(), ","), "--shard-size", "1MiB", "--connections", "4",
-		"--base-rate", "200", "--rate", "200", "--surge-at", "0s", "--split-at", "1s", "--duration", "2s").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	a.runOnSale(released, "--split-at=1s", func() {})
 	a.finish()
+}
+
+// runOnSale runs the clients and the checker of binary, and action under their load.
+func (a *audit) runOnSale(binary, splitFlag string, action func()) {
+	outputPath := filepath.Join(a.t.TempDir(), "output")
+	output, err := os.Create(outputPath)
+	require.NoError(a.t, err)
+	defer output.Close()
+	readOutput := func() string {
+		content, err := os.ReadFile(outputPath)
+		require.NoError(a.t, err)
+		return string(content)
+	}
+	command := exec.CommandContext(harness.NewContext(a.t), binary, "bench", "onsale", splitFlag,
+		"--endpoints", strings.Join(a.cluster.Endpoints(), ","), "--shard-size", "1MiB", "--connections", "4",
+		"--base-rate", "200", "--rate", "200", "--surge-at", "0s", "--duration", "2s")
+	command.Stdout, command.Stderr = output, output
+	require.NoError(a.t, command.Start())
+	waitUntil(a.t, "the load begins", func() error { return expect(strings.Contains(readOutput(), "Offering"), "%s", readOutput()) })
+	action()
+	err = command.Wait()
+	require.NoError(a.t, err, readOutput())
 }

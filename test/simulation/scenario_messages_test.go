@@ -118,7 +118,7 @@ func (s *scenario) injectReplicaMessage(from, to *Machine, message *peerpb.Repli
 	})
 }
 
-// getDiskEpoch returns the epoch without which a message from m counts as that of an earlier release.
+// getDiskEpoch returns the epoch without which a message from m is dropped.
 func getDiskEpoch(m *Machine) uint64 {
 	epoch, _, _ := m.detector.Load()
 	return epoch

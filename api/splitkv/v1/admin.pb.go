@@ -85,8 +85,7 @@ type Node struct {
 	State   Node_State `protobuf:"varint,5,opt,name=state,proto3,enum=splitkv.v1.Node_State" json:"state,omitempty"`
 	// The highest cluster version that the node's release can run. Zero means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	// The node's release can replay a conflict that is stored without its value.
-	// A system leader of an earlier release records false for every node.
+	// Always set in a node's description of itself. Nodes and commands refuse a node without it.
 	RestoresConflictValues bool `protobuf:"varint,7,opt,name=restores_conflict_values,json=restoresConflictValues,proto3" json:"restores_conflict_values,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache

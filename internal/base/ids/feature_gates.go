@@ -18,8 +18,6 @@ const (
 	FeatureCopyRateChanges = Feature(ClusterVersion2)
 	// FeatureLearnerSources allows several learners, each with the source of its snapshot.
 	FeatureLearnerSources = Feature(ClusterVersion2)
-	// FeatureReportRelays allows calls, commands and backup steps through report relays.
-	FeatureReportRelays = Feature(ClusterVersion2)
 	// FeatureStoredEvents allows events in the system shard.
 	FeatureStoredEvents = Feature(ClusterVersion2)
 )

@@ -11,7 +11,7 @@ import (
 // coordinator dials no node. It returns false if the caller must send it directly:
 // that contacts no more nodes than a relay may, or the leader is out of reach.
 func (s *Service) RelayCapture(to ids.NodeID, message *peerpb.CaptureMessage) bool {
-	if s.cache.addresses.countNodes() <= reportpath.GroupSpan || s.isCutOff.Load() || !s.GetClusterVersion().Allows(ids.FeatureReportRelays) {
+	if s.cache.addresses.countNodes() <= reportpath.GroupSpan || s.isCutOff.Load() {
 		return false
 	}
 	s.post(func() {

@@ -3,7 +3,6 @@ package directory
 import (
 	"google.golang.org/grpc/status"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -27,11 +26,7 @@ func (l *leader) execute(action placement.Action) {
 			l.controller.Fail(s.getElapsed(), action)
 		}
 	})
-	executorID := record.reporterID
-	if !s.GetClusterVersion().Allows(ids.FeatureReportRelays) {
-		executorID = s.selfID
-	}
-	s.routeMessage(&directorypb.Message{ToNodeId: uint64(executorID), Call: call})
+	s.routeMessage(&directorypb.Message{ToNodeId: uint64(record.reporterID), Call: call})
 }
 
 func (s *Service) executeCommand(call *directorypb.Call) {

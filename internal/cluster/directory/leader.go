@@ -92,9 +92,7 @@ func (l *leader) handleReports(reports []*directorypb.Report, reply *directorypb
 	now := l.service.getElapsed()
 	for _, report := range reports {
 		m := l.registry.find(ids.NodeID(report.NodeId))
-		// An old copy of a disk can run an old release. Its node must not count as live, or it would get replicas.
-		isOutdated := report.DiskVersion == 0 && ids.DecodeClusterVersion(l.settings.Version) > ids.ClusterVersion1
-		if m == nil || isOutdated || !l.registry.recordReport(m, report, now) {
+		if m == nil || !l.registry.recordReport(m, report, now) {
 			continue
 		}
 		m.earliestReportTime = l.getEarliestReportTime(report, now)

@@ -16,9 +16,7 @@ const (
 
 func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 	origin, to := cmp.Or(ids.NodeID(message.FromNodeId), from), ids.NodeID(message.ToNodeId)
-	// A release of cluster version 1 names no node in its answers.
-	isForLeader := to == 0 && (message.Call != nil || message.Capture != nil ||
-		message.Answer != nil && s.caller.pending.get(message.Answer.Id) == nil)
+	isForLeader := to == 0 && (message.Call != nil || message.Capture != nil || message.Answer != nil)
 	if isForLeader {
 		s.returnHops[origin] = from
 	}
@@ -71,7 +69,7 @@ func (s *Service) routeMessage(message *directorypb.Message) {
 	if to == 0 {
 		to, hop = s.upstream.getLeaderID(), s.upstream.getRelayID()
 	}
-	if to == s.selfID || !s.GetClusterVersion().Allows(ids.FeatureReportRelays) {
+	if to == s.selfID {
 		hop = to
 	}
 	if message.HopCount == 0 {

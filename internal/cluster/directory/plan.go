@@ -77,7 +77,7 @@ func newInitialState(plan *Plan) *directorypb.State {
 	for _, shard := range plan.Shards {
 		add(&directorypb.Entry{Route: &pb.Route{Shard: shard, LeaderNodeId: shard.Replicas[0].NodeId}})
 	}
-	// At version 1 the feed must equal the one that an older release derives from the plan.
+	// A stored plan of version 1 must give the feed that 7744f2b has derived on other founders.
 	if version := GetInitialVersion(plan); version > ids.ClusterVersion1 {
 		add(&directorypb.Entry{Settings: &directorypb.Settings{TargetVersion: uint32(version), Version: uint32(version)}})
 	}

@@ -64,7 +64,6 @@ func (r *reporter) buildReport(recordCount int) *directorypb.Report {
 		NodeId: r.options.Self.Id, BootId: r.bootID, Sequence: r.sequence, Load: r.options.Host.GetLoad(),
 		DiskVersion: uint32(r.options.Host.GetDiskVersion()),
 	}
-	// An earlier release passes on the unknown fields of a NodeLoad, but not those of a Report.
 	for _, status := range r.options.Host.ListUnavailable() {
 		report.Load.UnavailableReplicaShardIds = append(report.Load.UnavailableReplicaShardIds, status.Route.GetShard().GetId())
 	}

@@ -37,9 +37,7 @@ func GetGroup(node *pb.Node) Group { return Group{node.Zone, node.Id / GroupSpan
 func ListRelays(registry []*pb.Node, self *pb.Node) []ids.NodeID {
 	ranking := []ids.NodeID{ids.NodeID(self.Id)}
 	for _, node := range registry {
-		// A release of version 1 relays only when the leader tells it to.
-		canRelay := ids.DecodeClusterVersion(node.MaxClusterVersion) >= ids.ClusterVersion2
-		if node.Id != self.Id && GetGroup(node) == GetGroup(self) && canRelay {
+		if node.Id != self.Id && GetGroup(node) == GetGroup(self) {
 			ranking = append(ranking, ids.NodeID(node.Id))
 		}
 	}

@@ -26,8 +26,6 @@ func (slowCluster) WithAddresses(route *pb.Route) *pb.Route                     
 func (slowCluster) ListUnavailable() []*pb.ShardStatus                          { return nil }
 func (slowCluster) ExecuteCommand(*peerpb.Command, func(*peerpb.CommandResult)) {}
 
-func (slowCluster) GetClusterVersion() ids.ClusterVersion { return ids.ClusterVersion2 }
-
 func (slowCluster) GetCluster(done func(*pb.GetClusterResponse, error)) {
 	time.AfterFunc(2*time.Second, func() { done(&pb.GetClusterResponse{SystemLeaderNodeId: 1}, nil) })
 }
@@ -82,19 +80,17 @@ func TestClusterStatusEndsWithinFourSeconds(t *testing.T) {
 	}
 }
 
-// mixedCluster is at version 1. Its reports show no lagging voter, and its leaders answer with shard.
-type mixedCluster struct {
+// uniformCluster has leaders that all answer with shard.
+type uniformCluster struct {
 	slowCluster
 	shard *pb.ShardStatus
 }
 
-func (mixedCluster) GetClusterVersion() ids.ClusterVersion { return ids.ClusterVersion1 }
-
-func (c mixedCluster) ExecuteCommand(_ *peerpb.Command, done func(*peerpb.CommandResult)) {
+func (c uniformCluster) ExecuteCommand(_ *peerpb.Command, done func(*peerpb.CommandResult)) {
 	done(&peerpb.CommandResult{Status: c.shard})
 }
 
-func (mixedCluster) GetCluster(done func(*pb.GetClusterResponse, error)) {
+func (uniformCluster) GetCluster(done func(*pb.GetClusterResponse, error)) {
 	node := &pb.NodeStatus{Node: &pb.Node{State: pb.Node_STATE_ACTIVE}}
 	done(&pb.GetClusterResponse{SystemLeaderNodeId: 1, Nodes: []*pb.NodeStatus{node, node, node}}, nil)
 }
@@ -107,18 +103,18 @@ func TestShardIsDegradedUnlessItSurvivesTheLossOfANode(t *testing.T) {
 		isCurrent     bool
 		expectedCount uint32
 	}{
-		"three voters":             {1, []pb.Replica_Role{voter, voter, voter}, true, 0},
-		"swap of a voter":          {1, []pb.Replica_Role{voter, voter, incoming, outgoing}, true, 0},
-		"one voter":                {1, []pb.Replica_Role{voter, pb.Replica_ROLE_LEARNER}, true, 2},
-		"third voter is incoming":  {1, []pb.Replica_Role{voter, voter, incoming}, true, 2},
-		"lag that no report shows": {maxQueriedNodes + 1, []pb.Replica_Role{voter, voter, voter}, false, maxQueriedNodes + 2},
+		"three voters":            {1, []pb.Replica_Role{voter, voter, voter}, true, 0},
+		"swap of a voter":         {1, []pb.Replica_Role{voter, voter, incoming, outgoing}, true, 0},
+		"one voter":               {1, []pb.Replica_Role{voter, pb.Replica_ROLE_LEARNER}, true, 2},
+		"third voter is incoming": {1, []pb.Replica_Role{voter, voter, incoming}, true, 2},
+		"lagging voters":          {1, []pb.Replica_Role{voter, voter, voter}, false, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shard := &pb.ShardStatus{Route: &pb.Route{Shard: &pb.Shard{}}, Replicas: []*pb.ReplicaStatus{{NodeId: 1, Current: test.isCurrent}}}
 			for index, role := range test.roles {
 				shard.Route.Shard.Replicas = append(shard.Route.Shard.Replicas, &pb.Replica{NodeId: uint64(index + 1), Role: role})
 			}
-			mixed := mixedCluster{slowCluster{routes: newSpreadRoutes(test.shardCount)}, shard}
+			mixed := uniformCluster{slowCluster{routes: newSpreadRoutes(test.shardCount)}, shard}
 			cluster, err := statusReader{node: mixed, directory: mixed}.getCluster(t.Context(), &pb.GetClusterRequest{CheckShards: true})
 			require.NoError(t, err)
 			require.Equal(t, test.expectedCount, cluster.DegradedShardCount)

@@ -29,11 +29,6 @@ func countLeaderNodes(routes []*pb.Route) int {
 func (r statusReader) collectStatuses(
 	ctx context.Context, routes []*pb.Route, isBrief bool, results map[ids.ShardID]*peerpb.CommandResult,
 ) {
-	// A release of version 1 neither serves reports, nor sends one when a voter falls behind or catches up.
-	if r.directory.GetClusterVersion() < ids.ClusterVersion2 {
-		queryLeaders(ctx, r.node, routes, results)
-		return
-	}
 	unknown := &peerpb.CommandResult{Code: uint32(codes.Unavailable), Message: "unknown: no live node reports that it leads the shard"}
 	if countLeaderNodes(routes) > maxQueriedNodes {
 		shardIDs := make([]uint64, len(routes))

@@ -63,12 +63,6 @@ func hasEnded(split *pb.Split) bool {
 
 // SplitShard implements pb.AdminServer.
 func (s *Service) SplitShard(ctx context.Context, request *pb.SplitShardRequest) (*pb.SplitShardResponse, error) {
-	// A leader that runs an older release would ignore the fields that it does not know.
-	if started := s.node.Load(); started != nil {
-		if err := reshard.CheckRequest(request, started.GetClusterVersion()); err != nil {
-			return nil, err
-		}
-	}
 	request.SetKeys(request.ListKeys())
 	result, err := s.execute(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Split{Split: request}})
 	// A leader waits for the system shard for as long as this node waits for the leader. A dry run does not ask it.

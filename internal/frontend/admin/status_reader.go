@@ -40,7 +40,6 @@ type statusNode interface {
 // statusDirectory is the part of a directory.Service that a statusReader uses.
 type statusDirectory interface {
 	GetCluster(done func(*pb.GetClusterResponse, error))
-	GetClusterVersion() ids.ClusterVersion
 	ReadShardReports(shardIDs []uint64, isBrief bool, done func([]*pb.ShardStatus, error))
 }
 

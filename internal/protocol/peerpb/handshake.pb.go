@@ -132,7 +132,7 @@ type HelloReply struct {
 	// A gRPC status code; zero if the connection is accepted.
 	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// The node that was reached. Both are empty until it is a member, and in a release of cluster version 1.
+	// The node that was reached. Both are empty until it is a member.
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	NodeId    uint64 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in Hello.

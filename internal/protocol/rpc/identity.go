@@ -20,8 +20,8 @@ const (
 // Identity names the node at one end of a connection. An address cannot: another
 // node, even of another cluster, may listen there after a restart.
 //
-// The zero Identity is that of a node that belongs to no cluster yet, or runs a
-// release of cluster version 1. In an expected Identity, a zero field matches any value.
+// The zero Identity is that of a node that belongs to no cluster yet.
+// In an expected Identity, a zero field matches any value.
 type Identity struct {
 	ClusterID string
 	NodeID    ids.NodeID

@@ -72,7 +72,7 @@ type peerSamples struct {
 	// previousReplyTime stands for the start of the latest round trip, whose reply the peer may have held for long.
 	previousReplyTime time.Duration
 	loss              lossMeter
-	// health is nil for a node of cluster version 1.
+	// health is nil until the peer has sent a sample.
 	health *nodeHealth
 }
 

@@ -201,7 +201,7 @@ func (r *receiver) verifyOrInstall() error {
 	return nil
 }
 
-// verifyNextFile finds damage in a table that a sender of cluster version 1 has
+// verifyNextFile finds damage in a table that the sender has
 // read from its disk. A chunk's checksum cannot, because it is computed after that read.
 func (r *receiver) verifyNextFile() {
 	path, spans := r.FS.PathJoin(r.getDirectory(), r.offer.Files[r.verifiedCount].Name), r.offer.Shard.Range().Spans()

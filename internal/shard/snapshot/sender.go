@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"errors"
 	"hash/crc32"
 	"time"
 
@@ -30,8 +29,6 @@ func (s *sender) repeat() { s.send(&peerpb.SnapshotMessage{Offer: s.offer}) }
 
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	switch pull := message.Pull; {
-	case message.Accept && !message.AcceptsRounds:
-		return errors.New("the receiver's release cannot take a snapshot in rounds")
 	case message.Accept && !s.isAccepted:
 		s.isAccepted = true
 		s.startStream()

@@ -237,9 +237,6 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 		"refused offer": {func(f *fixture) {
 			f.receiver.options.CheckOffer = func(*peerpb.SnapshotOffer) error { return injected }
 		}, injected.Error()},
-		"receiver of an older release": {
-			changeMessages(func(message *peerpb.SnapshotMessage) { message.AcceptsRounds = false }), "in rounds",
-		},
 		"corrupt copy of the last table": {func(f *fixture) {
 			f.receiver.options.VerifyFile = func(file string, _ []keys.Span) error {
 				return map[string]error{"e.sst": injected}[path.Base(file)]

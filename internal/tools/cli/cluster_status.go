@@ -131,7 +131,7 @@ type voterChecker struct {
 }
 
 // checkOwnReports asks each live node whether its voters can vote. A leader takes a silent follower for current until it
-// suspects the node, and at cluster version 1 for as long as the node is live. cluster was requested at statusTime.
+// suspects the node. cluster was requested at statusTime.
 func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClusterResponse, statusTime time.Time) error {
 	const maxConcurrentQueries = 64
 	checkReplicas := func(nodeID uint64, unavailableReplicas []*pb.ShardStatus) error {
@@ -161,7 +161,7 @@ func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClust
 				c.silenceStarts.Delete(node.Node.Id)
 				return err
 			}
-			// Behind a load balancer, an earlier release cannot be asked. A later status tells it from a node that has hung.
+			// Neither this command nor its endpoint may reach the node. A later status tells it from a node that has hung.
 			silenceStart, _ := c.silenceStarts.LoadOrStore(node.Node.Id, time.Now())
 			if statusTime.Sub(silenceStart.(time.Time)).Seconds()-float64(cluster.ShardStatusAgeSeconds) < failureDetectionDelay.Seconds() {
 				return fmt.Errorf("node %d does not answer: %s", node.Node.Id, describeError(connectErr))

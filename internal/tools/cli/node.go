@@ -123,8 +123,7 @@ func connectToNode(
 	defer direct.Close()
 	node, err := direct.GetNode(ctx, &pb.GetNodeRequest{})
 	if adminclient.IsTransient(err) && target.Id != 0 {
-		// An endpoint of an earlier release refuses the request, or describes itself.
-		if relayed, _ := admin.GetNode(ctx, &pb.GetNodeRequest{NodeId: target.Id}); relayed.GetNode().GetId() == target.Id {
+		if relayed, err := admin.GetNode(ctx, &pb.GetNodeRequest{NodeId: target.Id}); err == nil {
 			return run(direct, admin, relayed)
 		}
 	}

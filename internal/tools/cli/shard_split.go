@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
-	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 func newShardSplitCommand(options *globalOptions) *cobra.Command {
@@ -44,13 +42,6 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 			}
 			if err := setSplitKeys(&request, keyTexts, encoding); err != nil {
 				return err
-			}
-			// A node that runs an older release would ignore the keys, and split elsewhere.
-			if request.CountChildren() > 2 {
-				version, err := getClusterVersion(command.Context(), admin)
-				if err := cmp.Or(err, reshard.CheckRequest(&request, version)); err != nil {
-					return err
-				}
 			}
 			response, err := admin.SplitShard(command.Context(), &request)
 			if err != nil {

@@ -28,11 +28,7 @@ func printVerifications(output io.Writer, verifications []*pb.Verification) {
 		case len(verification.Digest) > 0:
 			result = fmt.Sprintf("digest %x", verification.Digest)
 		}
-		recordCount := fmt.Sprint(verification.RecordCount)
-		if verification.RecordCount == 0 && verification.RowCount > 0 {
-			recordCount = "-" // 7744f2b reports no count.
-		}
-		printRow(output, verification.NodeId, verification.Index, recordCount, verification.RowCount, result)
+		printRow(output, verification.NodeId, verification.Index, verification.RecordCount, verification.RowCount, result)
 	}
 }
 

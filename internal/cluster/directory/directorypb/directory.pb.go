@@ -1531,7 +1531,7 @@ type AllocateSplit struct {
 	Automatic bool                   `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
 	// Zero means 2.
 	ChildCount uint32 `protobuf:"varint,3,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
-	// The term of the parent's leader. Zero from an earlier release.
+	// The term of the parent's leader.
 	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
