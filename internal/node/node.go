@@ -189,7 +189,7 @@ func (n *Node) Identity() (clusterID string, id ids.NodeID) {
 // Execute answers each of requests exactly once, within a few seconds. It takes
 // ownership of the requests, but not of the slice.
 func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
-	n.gateway.Execute(requests, responder)
+	n.gateway.Execute(n.startTransactions(requests, responder), responder)
 }
 
 // ShedWrite returns why write is refused, and then counts it, or nil.

@@ -27,6 +27,7 @@ func (n *Node) startPeriodicTasks() {
 		n.replicas.expireParked()
 	})
 	n.repeatTask(signals.SampleInterval, n.sampleResources)
+	n.repeatTask(txnSweepInterval, n.sweepTxnTables)
 	n.repeatTask(staleCheckInterval, func() {
 		for _, r := range n.replicas.list() {
 			n.replicas.recordMissedCutoverEpoch(r)

@@ -112,6 +112,7 @@ func (n *Node) Start() (err error) {
 		Relays: n.newRelayOptions(), CanRelay: n.canRelay, IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown,
 		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections,
 	})
+	n.gateway.Transactions = n.newTransactionService()
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,
 		Self: &pb.Node{

@@ -7,6 +7,9 @@ import "time"
 // cannot check it, so the shard's leader does.
 const MaxStoredOperandBytes = 8 << 20
 
+// MaxTxnReadBytes bounds the keys and values that the gets of one transaction return, because a retry needs them again.
+const MaxTxnReadBytes = MaxValueBytes + MaxKeyBytes
+
 // A response to a scan or a batch ends once it has MaxSnapshotReadBytes of keys and values.
 // A page also ends once it has passed MaxSnapshotSkippedRows deleted or expired rows, or fewer large ones.
 const (

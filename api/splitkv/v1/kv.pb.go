@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TxnState int32
+
+const (
+	TxnState_TXN_STATE_UNSPECIFIED TxnState = 0
+	TxnState_TXN_STATE_COMMITTED   TxnState = 1
+	TxnState_TXN_STATE_ABORTED     TxnState = 2
+)
+
+// Enum value maps for TxnState.
+var (
+	TxnState_name = map[int32]string{
+		0: "TXN_STATE_UNSPECIFIED",
+		1: "TXN_STATE_COMMITTED",
+		2: "TXN_STATE_ABORTED",
+	}
+	TxnState_value = map[string]int32{
+		"TXN_STATE_UNSPECIFIED": 0,
+		"TXN_STATE_COMMITTED":   1,
+		"TXN_STATE_ABORTED":     2,
+	}
+)
+
+func (x TxnState) Enum() *TxnState {
+	p := new(TxnState)
+	*p = x
+	return p
+}
+
+func (x TxnState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TxnState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_splitkv_v1_kv_proto_enumTypes[0].Descriptor()
+}
+
+func (TxnState) Type() protoreflect.EnumType {
+	return &file_api_splitkv_v1_kv_proto_enumTypes[0]
+}
+
+func (x TxnState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TxnState.Descriptor instead.
+func (TxnState) EnumDescriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{0}
+}
+
 type Outcome int32
 
 const (
@@ -64,11 +113,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[0].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[1].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[0]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[1]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -77,7 +126,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{1}
 }
 
 type Condition_Kind int32
@@ -119,11 +168,11 @@ func (x Condition_Kind) String() string {
 }
 
 func (Condition_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[1].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[2].Descriptor()
 }
 
 func (Condition_Kind) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[1]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[2]
 }
 
 func (x Condition_Kind) Number() protoreflect.EnumNumber {
@@ -147,16 +196,19 @@ const (
 	Mutation_KIND_INCREMENT Mutation_Kind = 3
 	// Replaces the TTL and keeps the value. An absent key is a conflict.
 	Mutation_KIND_SET_TTL Mutation_Kind = 4
+	// Changes nothing, and returns the record as the earlier mutations have left it.
+	Mutation_KIND_GET Mutation_Kind = 50
 )
 
 // Enum value maps for Mutation_Kind.
 var (
 	Mutation_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_PUT",
-		2: "KIND_DELETE",
-		3: "KIND_INCREMENT",
-		4: "KIND_SET_TTL",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_PUT",
+		2:  "KIND_DELETE",
+		3:  "KIND_INCREMENT",
+		4:  "KIND_SET_TTL",
+		50: "KIND_GET",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -164,6 +216,7 @@ var (
 		"KIND_DELETE":      2,
 		"KIND_INCREMENT":   3,
 		"KIND_SET_TTL":     4,
+		"KIND_GET":         50,
 	}
 )
 
@@ -178,11 +231,11 @@ func (x Mutation_Kind) String() string {
 }
 
 func (Mutation_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[2].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[3].Descriptor()
 }
 
 func (Mutation_Kind) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[2]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[3]
 }
 
 func (x Mutation_Kind) Number() protoreflect.EnumNumber {
@@ -192,6 +245,116 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{8, 0}
+}
+
+type TxnPhase_Kind int32
+
+const (
+	TxnPhase_KIND_UNSPECIFIED TxnPhase_Kind = 0
+	// Evaluates the part, and locks its keys in place of writing them.
+	TxnPhase_KIND_PREPARE TxnPhase_Kind = 1
+	// Evaluates and writes the home's part, which commits the attempt.
+	TxnPhase_KIND_COMMIT TxnPhase_Kind = 2
+	// Evaluates the part, and changes nothing.
+	TxnPhase_KIND_CHECK TxnPhase_Kind = 3
+)
+
+// Enum value maps for TxnPhase_Kind.
+var (
+	TxnPhase_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_PREPARE",
+		2: "KIND_COMMIT",
+		3: "KIND_CHECK",
+	}
+	TxnPhase_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_PREPARE":     1,
+		"KIND_COMMIT":      2,
+		"KIND_CHECK":       3,
+	}
+)
+
+func (x TxnPhase_Kind) Enum() *TxnPhase_Kind {
+	p := new(TxnPhase_Kind)
+	*p = x
+	return p
+}
+
+func (x TxnPhase_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TxnPhase_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_splitkv_v1_kv_proto_enumTypes[4].Descriptor()
+}
+
+func (TxnPhase_Kind) Type() protoreflect.EnumType {
+	return &file_api_splitkv_v1_kv_proto_enumTypes[4]
+}
+
+func (x TxnPhase_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TxnPhase_Kind.Descriptor instead.
+func (TxnPhase_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{15, 0}
+}
+
+type TxnResolution_Kind int32
+
+const (
+	TxnResolution_KIND_UNSPECIFIED TxnResolution_Kind = 0
+	// To the home: aborts the attempt, unless it has committed. Returns the version of the commit, or zero.
+	TxnResolution_KIND_DECIDE TxnResolution_Kind = 1
+	// To a participant: removes its locks, after writing its records if commit_version is set.
+	TxnResolution_KIND_RELEASE TxnResolution_Kind = 2
+	// To the home: drops the decision, because every participant has been released or the deadline has passed.
+	TxnResolution_KIND_FORGET TxnResolution_Kind = 3
+)
+
+// Enum value maps for TxnResolution_Kind.
+var (
+	TxnResolution_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_DECIDE",
+		2: "KIND_RELEASE",
+		3: "KIND_FORGET",
+	}
+	TxnResolution_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_DECIDE":      1,
+		"KIND_RELEASE":     2,
+		"KIND_FORGET":      3,
+	}
+)
+
+func (x TxnResolution_Kind) Enum() *TxnResolution_Kind {
+	p := new(TxnResolution_Kind)
+	*p = x
+	return p
+}
+
+func (x TxnResolution_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TxnResolution_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_splitkv_v1_kv_proto_enumTypes[5].Descriptor()
+}
+
+func (TxnResolution_Kind) Type() protoreflect.EnumType {
+	return &file_api_splitkv_v1_kv_proto_enumTypes[5]
+}
+
+func (x TxnResolution_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TxnResolution_Kind.Descriptor instead.
+func (TxnResolution_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Failure_Reason int32
@@ -247,11 +410,11 @@ func (x Failure_Reason) String() string {
 }
 
 func (Failure_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[3].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[6].Descriptor()
 }
 
 func (Failure_Reason) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[3]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[6]
 }
 
 func (x Failure_Reason) Number() protoreflect.EnumNumber {
@@ -260,7 +423,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Replica_Role int32
@@ -304,11 +467,11 @@ func (x Replica_Role) String() string {
 }
 
 func (Replica_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[4].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[7].Descriptor()
 }
 
 func (Replica_Role) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[4]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[7]
 }
 
 func (x Replica_Role) Number() protoreflect.EnumNumber {
@@ -317,7 +480,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type Record struct {
@@ -1264,8 +1427,10 @@ type TxnRequest struct {
 	// returns the first result and is not run again.
 	IdempotencyKey []byte   `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	WriteId        *WriteID `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only between nodes.
+	Phase         *TxnPhase `protobuf:"bytes,50,opt,name=phase,proto3" json:"phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnRequest) Reset() {
@@ -1326,6 +1491,395 @@ func (x *TxnRequest) GetWriteId() *WriteID {
 	return nil
 }
 
+func (x *TxnRequest) GetPhase() *TxnPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return nil
+}
+
+// TxnAttempt is one run of two-phase commit. Only nodes send it, and the other Txn messages below.
+type TxnAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 128 random bits.
+	IdHigh uint64 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow  uint64 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	// The partition of the transaction's first mutation, whose log decides the attempt.
+	Home []byte `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
+	// When the first attempt began. An attempt waits for earlier transactions, and aborts later ones.
+	PriorityMicros int64 `protobuf:"fixed64,4,opt,name=priority_micros,json=priorityMicros,proto3" json:"priority_micros,omitempty"`
+	// The home refuses the commit at any later log time.
+	DeadlineMicros int64 `protobuf:"fixed64,5,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TxnAttempt) Reset() {
+	*x = TxnAttempt{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnAttempt) ProtoMessage() {}
+
+func (x *TxnAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnAttempt.ProtoReflect.Descriptor instead.
+func (*TxnAttempt) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TxnAttempt) GetIdHigh() uint64 {
+	if x != nil {
+		return x.IdHigh
+	}
+	return 0
+}
+
+func (x *TxnAttempt) GetIdLow() uint64 {
+	if x != nil {
+		return x.IdLow
+	}
+	return 0
+}
+
+func (x *TxnAttempt) GetHome() []byte {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *TxnAttempt) GetPriorityMicros() int64 {
+	if x != nil {
+		return x.PriorityMicros
+	}
+	return 0
+}
+
+func (x *TxnAttempt) GetDeadlineMicros() int64 {
+	if x != nil {
+		return x.DeadlineMicros
+	}
+	return 0
+}
+
+// TxnPhase marks a TxnRequest as the part of an attempt that lies in one partition.
+type TxnPhase struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    TxnPhase_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.TxnPhase_Kind" json:"kind,omitempty"`
+	Attempt *TxnAttempt            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Answer at once if a key is locked.
+	NoWait bool `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// The remaining fields are for a commit. These partitions hold writes of the attempt.
+	Participants []*TxnParticipant `protobuf:"bytes,4,rep,name=participants,proto3" json:"participants,omitempty"`
+	// The highest version that a prepare returned.
+	MinVersion uint64 `protobuf:"varint,5,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// With an idempotency key: the fingerprint of the whole transaction.
+	Fingerprint []byte `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The merged result of the other parts. Unless it is applied, the attempt does not commit.
+	Prepared *Response `protobuf:"bytes,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// The indexes of its counters and records in the transaction's result. They ascend.
+	CounterIndexes []uint32 `protobuf:"varint,8,rep,packed,name=counter_indexes,json=counterIndexes,proto3" json:"counter_indexes,omitempty"`
+	RecordIndexes  []uint32 `protobuf:"varint,9,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
+	// If it failed: the number of the home's operations that precede the failed one.
+	PrecedingCount uint32 `protobuf:"varint,10,opt,name=preceding_count,json=precedingCount,proto3" json:"preceding_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TxnPhase) Reset() {
+	*x = TxnPhase{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnPhase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnPhase) ProtoMessage() {}
+
+func (x *TxnPhase) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnPhase.ProtoReflect.Descriptor instead.
+func (*TxnPhase) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TxnPhase) GetKind() TxnPhase_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return TxnPhase_KIND_UNSPECIFIED
+}
+
+func (x *TxnPhase) GetAttempt() *TxnAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
+func (x *TxnPhase) GetParticipants() []*TxnParticipant {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *TxnPhase) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetPrepared() *Response {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetCounterIndexes() []uint32 {
+	if x != nil {
+		return x.CounterIndexes
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetRecordIndexes() []uint32 {
+	if x != nil {
+		return x.RecordIndexes
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetPrecedingCount() uint32 {
+	if x != nil {
+		return x.PrecedingCount
+	}
+	return 0
+}
+
+// TxnParticipant names an attempt's locks in one partition.
+type TxnParticipant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any one of the locked keys.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The keys with a reserved increment, in order.
+	CounterKeys   [][]byte `protobuf:"bytes,2,rep,name=counter_keys,json=counterKeys,proto3" json:"counter_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnParticipant) Reset() {
+	*x = TxnParticipant{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnParticipant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnParticipant) ProtoMessage() {}
+
+func (x *TxnParticipant) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnParticipant.ProtoReflect.Descriptor instead.
+func (*TxnParticipant) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TxnParticipant) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TxnParticipant) GetCounterKeys() [][]byte {
+	if x != nil {
+		return x.CounterKeys
+	}
+	return nil
+}
+
+type LockHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *TxnAttempt            `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Participant   *TxnParticipant        `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockHolder) Reset() {
+	*x = LockHolder{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockHolder) ProtoMessage() {}
+
+func (x *LockHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
+func (*LockHolder) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LockHolder) GetAttempt() *TxnAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *LockHolder) GetParticipant() *TxnParticipant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
+// TxnResolution finishes an attempt. Any node may send it, any number of times.
+type TxnResolution struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Kind        TxnResolution_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.TxnResolution_Kind" json:"kind,omitempty"`
+	Attempt     *TxnAttempt            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Participant *TxnParticipant        `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Zero for an aborted attempt.
+	CommitVersion uint64 `protobuf:"varint,4,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResolution) Reset() {
+	*x = TxnResolution{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResolution) ProtoMessage() {}
+
+func (x *TxnResolution) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResolution.ProtoReflect.Descriptor instead.
+func (*TxnResolution) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TxnResolution) GetKind() TxnResolution_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return TxnResolution_KIND_UNSPECIFIED
+}
+
+func (x *TxnResolution) GetAttempt() *TxnAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *TxnResolution) GetParticipant() *TxnParticipant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
+func (x *TxnResolution) GetCommitVersion() uint64 {
+	if x != nil {
+		return x.CommitVersion
+	}
+	return 0
+}
+
 // Failure explains a rejected or unknown outcome.
 type Failure struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1342,14 +1896,16 @@ type Failure struct {
 	ConflictValueLost bool `protobuf:"varint,6,opt,name=conflict_value_lost,json=conflictValueLost,proto3" json:"conflict_value_lost,omitempty"`
 	// With REASON_INVALID: the read continues a snapshot that no longer exists. Discard
 	// the records of its partition, and read that again. A unary call fails with ABORTED.
-	SnapshotLost  bool `protobuf:"varint,7,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
+	SnapshotLost bool `protobuf:"varint,7,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
+	// Only between nodes: some of the attempts whose locks the request met. It was not evaluated.
+	LockHolders   []*LockHolder `protobuf:"bytes,50,rep,name=lock_holders,json=lockHolders,proto3" json:"lock_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1917,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1930,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -1426,6 +1982,13 @@ func (x *Failure) GetSnapshotLost() bool {
 	return false
 }
 
+func (x *Failure) GetLockHolders() []*LockHolder {
+	if x != nil {
+		return x.LockHolders
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=splitkv.v1.Outcome" json:"outcome,omitempty"`
@@ -1438,14 +2001,16 @@ type WriteResponse struct {
 	Failure *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// This is the stored result of an earlier attempt with the same idempotency
 	// key. Nothing ran now, and the records may have changed since.
-	Replayed      bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// Applied: the record of each get, in order; version 0 if it is absent.
+	Records       []*Record `protobuf:"bytes,50,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +2022,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +2035,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -1515,6 +2080,13 @@ func (x *WriteResponse) GetReplayed() bool {
 	return false
 }
 
+func (x *WriteResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // LoadRequest writes records across partitions, for bulk import. Keys ascend.
 // Versions are assigned anew, above each given version.
 type LoadRequest struct {
@@ -1537,7 +2109,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +2121,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +2134,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LoadRequest) GetRecords() []*Record {
@@ -1633,7 +2205,7 @@ type LoadSession struct {
 
 func (x *LoadSession) Reset() {
 	*x = LoadSession{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +2217,7 @@ func (x *LoadSession) String() string {
 func (*LoadSession) ProtoMessage() {}
 
 func (x *LoadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +2230,7 @@ func (x *LoadSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
 func (*LoadSession) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoadSession) GetId() []byte {
@@ -1715,7 +2287,7 @@ type LoadSessionStatus struct {
 
 func (x *LoadSessionStatus) Reset() {
 	*x = LoadSessionStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +2299,7 @@ func (x *LoadSessionStatus) String() string {
 func (*LoadSessionStatus) ProtoMessage() {}
 
 func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +2312,7 @@ func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
 func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoadSessionStatus) GetShardStart() []byte {
@@ -1780,7 +2352,7 @@ type LoadReceipt struct {
 
 func (x *LoadReceipt) Reset() {
 	*x = LoadReceipt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2364,7 @@ func (x *LoadReceipt) String() string {
 func (*LoadReceipt) ProtoMessage() {}
 
 func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2377,7 @@ func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
 func (*LoadReceipt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoadReceipt) GetVersion() uint64 {
@@ -1850,7 +2422,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2434,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2447,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -1918,6 +2490,8 @@ type Request struct {
 	Get  *BatchGetRequest `protobuf:"bytes,3,opt,name=get,proto3" json:"get,omitempty"`
 	Scan *ScanRequest     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
 	Load *LoadRequest     `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
+	// Only between nodes.
+	Resolution *TxnResolution `protobuf:"bytes,50,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Answered in Response.routes from the receiving node's cache, at most 1024 at a time.
 	GetRoutes *GetRoutesRequest `protobuf:"bytes,9,opt,name=get_routes,json=getRoutes,proto3" json:"get_routes,omitempty"`
 	// The generation of the route that the caller used; zero if it keeps none.
@@ -1934,7 +2508,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2520,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2533,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1993,6 +2567,13 @@ func (x *Request) GetScan() *ScanRequest {
 func (x *Request) GetLoad() *LoadRequest {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *Request) GetResolution() *TxnResolution {
+	if x != nil {
+		return x.Resolution
 	}
 	return nil
 }
@@ -2034,7 +2615,7 @@ type Response struct {
 	Counters []int64  `protobuf:"zigzag64,4,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	Current  *Record  `protobuf:"bytes,5,opt,name=current,proto3" json:"current,omitempty"`
 	Failure  *Failure `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Get: one record for each key of the handled prefix. Scan: the page.
+	// Get: one record for each key of the handled prefix. Scan: the page. Txn: as in WriteResponse.
 	Records   []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	NextStart []byte    `protobuf:"bytes,8,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// Scan: as in ScanResponse.
@@ -2055,14 +2636,20 @@ type Response struct {
 	// Set when the leader's advice differs from the request's relay_advice_id.
 	RelayAdvice *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
 	// As in WriteResponse.
-	Replayed      bool `protobuf:"varint,12,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,12,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// Only between nodes: the state of the request's TxnAttempt.
+	TxnState TxnState `protobuf:"varint,50,opt,name=txn_state,json=txnState,proto3,enum=splitkv.v1.TxnState" json:"txn_state,omitempty"`
+	// Only between nodes: the index of the operation that conflicted, among the conditions and then the mutations.
+	ConflictIndex uint32 `protobuf:"varint,51,opt,name=conflict_index,json=conflictIndex,proto3" json:"conflict_index,omitempty"`
+	// Only between nodes: the locks that a prepare has taken.
+	Participant   *TxnParticipant `protobuf:"bytes,52,opt,name=participant,proto3" json:"participant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2661,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2674,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2209,6 +2796,27 @@ func (x *Response) GetReplayed() bool {
 	return false
 }
 
+func (x *Response) GetTxnState() TxnState {
+	if x != nil {
+		return x.TxnState
+	}
+	return TxnState_TXN_STATE_UNSPECIFIED
+}
+
+func (x *Response) GetConflictIndex() uint32 {
+	if x != nil {
+		return x.ConflictIndex
+	}
+	return 0
+}
+
+func (x *Response) GetParticipant() *TxnParticipant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
 // RelayAdvice names the nodes through which clients should reach a busy leader.
 type RelayAdvice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2222,7 +2830,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2842,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2855,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -2276,7 +2884,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2896,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2909,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -2338,7 +2946,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2958,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2971,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2393,7 +3001,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +3013,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +3026,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2457,7 +3065,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +3077,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +3090,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -2537,7 +3145,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +3157,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +3170,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2621,7 +3229,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +3241,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +3254,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -2689,7 +3297,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3309,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3322,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -2750,7 +3358,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +3370,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +3383,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2843,7 +3451,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vKIND_ABSENT\x10\x01\x12\x10\n" +
 	"\fKIND_PRESENT\x10\x02\x12\x17\n" +
 	"\x13KIND_VERSION_EQUALS\x10\x03\x12\x15\n" +
-	"\x11KIND_VALUE_EQUALS\x10\x04\"\xaf\x02\n" +
+	"\x11KIND_VALUE_EQUALS\x10\x04\"\xbd\x02\n" +
 	"\bMutation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2851,13 +3459,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12\x14\n" +
 	"\x05delta\x18\x05 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x03min\x18\x06 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\"a\n" +
+	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\"o\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x02\x12\x12\n" +
 	"\x0eKIND_INCREMENT\x10\x03\x12\x10\n" +
-	"\fKIND_SET_TTL\x10\x04B\x06\n" +
+	"\fKIND_SET_TTL\x10\x04\x12\f\n" +
+	"\bKIND_GET\x102B\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"\x83\x02\n" +
 	"\aWriteID\x12\x1f\n" +
@@ -2894,7 +3503,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x06 \x01(\fR\x0eidempotencyKey\x12.\n" +
 	"\bwrite_id\x18\a \x01(\v2\x13.splitkv.v1.WriteIDR\awriteIdB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xd0\x01\n" +
+	"\x04_max\"\xfc\x01\n" +
 	"\n" +
 	"TxnRequest\x125\n" +
 	"\n" +
@@ -2902,7 +3511,51 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xee\x03\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12*\n" +
+	"\x05phase\x182 \x01(\v2\x14.splitkv.v1.TxnPhaseR\x05phase\"\xa2\x01\n" +
+	"\n" +
+	"TxnAttempt\x12\x17\n" +
+	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
+	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\fR\x04home\x12'\n" +
+	"\x0fpriority_micros\x18\x04 \x01(\x10R\x0epriorityMicros\x12'\n" +
+	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\x83\x04\n" +
+	"\bTxnPhase\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.TxnPhase.KindR\x04kind\x120\n" +
+	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x17\n" +
+	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12>\n" +
+	"\fparticipants\x18\x04 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12\x1f\n" +
+	"\vmin_version\x18\x05 \x01(\x04R\n" +
+	"minVersion\x12 \n" +
+	"\vfingerprint\x18\x06 \x01(\fR\vfingerprint\x120\n" +
+	"\bprepared\x18\a \x01(\v2\x14.splitkv.v1.ResponseR\bprepared\x12'\n" +
+	"\x0fcounter_indexes\x18\b \x03(\rR\x0ecounterIndexes\x12%\n" +
+	"\x0erecord_indexes\x18\t \x03(\rR\rrecordIndexes\x12'\n" +
+	"\x0fpreceding_count\x18\n" +
+	" \x01(\rR\x0eprecedingCount\"O\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKIND_PREPARE\x10\x01\x12\x0f\n" +
+	"\vKIND_COMMIT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_CHECK\x10\x03\"E\n" +
+	"\x0eTxnParticipant\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\fcounter_keys\x18\x02 \x03(\fR\vcounterKeys\"|\n" +
+	"\n" +
+	"LockHolder\x120\n" +
+	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xac\x02\n" +
+	"\rTxnResolution\x122\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1e.splitkv.v1.TxnResolution.KindR\x04kind\x120\n" +
+	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
+	"\vparticipant\x18\x03 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12%\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"P\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
+	"\fKIND_RELEASE\x10\x02\x12\x0f\n" +
+	"\vKIND_FORGET\x10\x03\"\xa9\x04\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2910,7 +3563,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\ttransient\x18\x04 \x01(\bR\ttransient\x12*\n" +
 	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
 	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\x12#\n" +
-	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\"\xcf\x01\n" +
+	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\x129\n" +
+	"\flock_holders\x182 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\"\xcf\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -2919,14 +3573,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x10REASON_DISK_FULL\x10\x04\x12\x1a\n" +
 	"\x16REASON_DEADLINE_PASSED\x10\x05\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\x06\x12\x1a\n" +
-	"\x16REASON_RESULTS_MISSING\x10\a\"\xed\x01\n" +
+	"\x16REASON_RESULTS_MISSING\x10\a\"\x9b\x02\n" +
 	"\rWriteResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bcounters\x18\x03 \x03(\x12R\bcounters\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xe0\x02\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\x12,\n" +
+	"\arecords\x182 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xe0\x02\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
 	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12C\n" +
@@ -2958,20 +3613,23 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xf4\x02\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xaf\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
 	"\x03get\x18\x03 \x01(\v2\x1b.splitkv.v1.BatchGetRequestR\x03get\x12+\n" +
 	"\x04scan\x18\x04 \x01(\v2\x17.splitkv.v1.ScanRequestR\x04scan\x12+\n" +
-	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x12;\n" +
+	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x129\n" +
+	"\n" +
+	"resolution\x182 \x01(\v2\x19.splitkv.v1.TxnResolutionR\n" +
+	"resolution\x12;\n" +
 	"\n" +
 	"get_routes\x18\t \x01(\v2\x1c.splitkv.v1.GetRoutesRequestR\tgetRoutes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
-	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\x9f\x05\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xb7\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2992,7 +3650,10 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
-	"\breplayed\x18\f \x01(\bR\breplayed\"H\n" +
+	"\breplayed\x18\f \x01(\bR\breplayed\x121\n" +
+	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
+	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
+	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"H\n" +
 	"\vRelayAdvice\x12)\n" +
 	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"R\n" +
@@ -3042,7 +3703,11 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
-	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed*x\n" +
+	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed*U\n" +
+	"\bTxnState\x12\x19\n" +
+	"\x15TXN_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13TXN_STATE_COMMITTED\x10\x01\x12\x15\n" +
+	"\x11TXN_STATE_ABORTED\x10\x02*x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x14\n" +
@@ -3072,113 +3737,136 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_kv_proto_rawDescData
 }
 
-var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
-	(Outcome)(0),              // 0: splitkv.v1.Outcome
-	(Condition_Kind)(0),       // 1: splitkv.v1.Condition.Kind
-	(Mutation_Kind)(0),        // 2: splitkv.v1.Mutation.Kind
-	(Failure_Reason)(0),       // 3: splitkv.v1.Failure.Reason
-	(Replica_Role)(0),         // 4: splitkv.v1.Replica.Role
-	(*Record)(nil),            // 5: splitkv.v1.Record
-	(*GetRequest)(nil),        // 6: splitkv.v1.GetRequest
-	(*GetResponse)(nil),       // 7: splitkv.v1.GetResponse
-	(*BatchGetRequest)(nil),   // 8: splitkv.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),  // 9: splitkv.v1.BatchGetResponse
-	(*ScanRequest)(nil),       // 10: splitkv.v1.ScanRequest
-	(*ScanResponse)(nil),      // 11: splitkv.v1.ScanResponse
-	(*Condition)(nil),         // 12: splitkv.v1.Condition
-	(*Mutation)(nil),          // 13: splitkv.v1.Mutation
-	(*WriteID)(nil),           // 14: splitkv.v1.WriteID
-	(*PutRequest)(nil),        // 15: splitkv.v1.PutRequest
-	(*DeleteRequest)(nil),     // 16: splitkv.v1.DeleteRequest
-	(*IncrementRequest)(nil),  // 17: splitkv.v1.IncrementRequest
-	(*TxnRequest)(nil),        // 18: splitkv.v1.TxnRequest
-	(*Failure)(nil),           // 19: splitkv.v1.Failure
-	(*WriteResponse)(nil),     // 20: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),       // 21: splitkv.v1.LoadRequest
-	(*LoadSession)(nil),       // 22: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil), // 23: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),       // 24: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil), // 25: splitkv.v1.IdempotencyResult
-	(*Request)(nil),           // 26: splitkv.v1.Request
-	(*Response)(nil),          // 27: splitkv.v1.Response
-	(*RelayAdvice)(nil),       // 28: splitkv.v1.RelayAdvice
-	(*Relay)(nil),             // 29: splitkv.v1.Relay
-	(*RequestBatch)(nil),      // 30: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 31: splitkv.v1.ResponseBatch
-	(*Replica)(nil),           // 32: splitkv.v1.Replica
-	(*Shard)(nil),             // 33: splitkv.v1.Shard
-	(*Route)(nil),             // 34: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),  // 35: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil), // 36: splitkv.v1.GetRoutesResponse
+	(TxnState)(0),             // 0: splitkv.v1.TxnState
+	(Outcome)(0),              // 1: splitkv.v1.Outcome
+	(Condition_Kind)(0),       // 2: splitkv.v1.Condition.Kind
+	(Mutation_Kind)(0),        // 3: splitkv.v1.Mutation.Kind
+	(TxnPhase_Kind)(0),        // 4: splitkv.v1.TxnPhase.Kind
+	(TxnResolution_Kind)(0),   // 5: splitkv.v1.TxnResolution.Kind
+	(Failure_Reason)(0),       // 6: splitkv.v1.Failure.Reason
+	(Replica_Role)(0),         // 7: splitkv.v1.Replica.Role
+	(*Record)(nil),            // 8: splitkv.v1.Record
+	(*GetRequest)(nil),        // 9: splitkv.v1.GetRequest
+	(*GetResponse)(nil),       // 10: splitkv.v1.GetResponse
+	(*BatchGetRequest)(nil),   // 11: splitkv.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),  // 12: splitkv.v1.BatchGetResponse
+	(*ScanRequest)(nil),       // 13: splitkv.v1.ScanRequest
+	(*ScanResponse)(nil),      // 14: splitkv.v1.ScanResponse
+	(*Condition)(nil),         // 15: splitkv.v1.Condition
+	(*Mutation)(nil),          // 16: splitkv.v1.Mutation
+	(*WriteID)(nil),           // 17: splitkv.v1.WriteID
+	(*PutRequest)(nil),        // 18: splitkv.v1.PutRequest
+	(*DeleteRequest)(nil),     // 19: splitkv.v1.DeleteRequest
+	(*IncrementRequest)(nil),  // 20: splitkv.v1.IncrementRequest
+	(*TxnRequest)(nil),        // 21: splitkv.v1.TxnRequest
+	(*TxnAttempt)(nil),        // 22: splitkv.v1.TxnAttempt
+	(*TxnPhase)(nil),          // 23: splitkv.v1.TxnPhase
+	(*TxnParticipant)(nil),    // 24: splitkv.v1.TxnParticipant
+	(*LockHolder)(nil),        // 25: splitkv.v1.LockHolder
+	(*TxnResolution)(nil),     // 26: splitkv.v1.TxnResolution
+	(*Failure)(nil),           // 27: splitkv.v1.Failure
+	(*WriteResponse)(nil),     // 28: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),       // 29: splitkv.v1.LoadRequest
+	(*LoadSession)(nil),       // 30: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil), // 31: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),       // 32: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil), // 33: splitkv.v1.IdempotencyResult
+	(*Request)(nil),           // 34: splitkv.v1.Request
+	(*Response)(nil),          // 35: splitkv.v1.Response
+	(*RelayAdvice)(nil),       // 36: splitkv.v1.RelayAdvice
+	(*Relay)(nil),             // 37: splitkv.v1.Relay
+	(*RequestBatch)(nil),      // 38: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 39: splitkv.v1.ResponseBatch
+	(*Replica)(nil),           // 40: splitkv.v1.Replica
+	(*Shard)(nil),             // 41: splitkv.v1.Shard
+	(*Route)(nil),             // 42: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),  // 43: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil), // 44: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
-	5,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
-	5,  // 1: splitkv.v1.BatchGetResponse.records:type_name -> splitkv.v1.Record
-	5,  // 2: splitkv.v1.ScanResponse.records:type_name -> splitkv.v1.Record
-	1,  // 3: splitkv.v1.Condition.kind:type_name -> splitkv.v1.Condition.Kind
-	2,  // 4: splitkv.v1.Mutation.kind:type_name -> splitkv.v1.Mutation.Kind
-	12, // 5: splitkv.v1.PutRequest.condition:type_name -> splitkv.v1.Condition
-	14, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
-	12, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
-	14, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
-	14, // 9: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
-	12, // 10: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
-	13, // 11: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
-	14, // 12: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
-	3,  // 13: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
-	0,  // 14: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	5,  // 15: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	19, // 16: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	5,  // 17: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	14, // 18: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	5,  // 19: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	25, // 20: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	22, // 21: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	24, // 22: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	18, // 23: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	8,  // 24: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	10, // 25: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	21, // 26: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	35, // 27: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	0,  // 28: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	5,  // 29: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	19, // 30: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	5,  // 31: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	23, // 32: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	34, // 33: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	28, // 34: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	29, // 35: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	26, // 36: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	27, // 37: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	4,  // 38: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	32, // 39: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	33, // 40: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	34, // 41: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	6,  // 42: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	8,  // 43: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	10, // 44: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	15, // 45: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	16, // 46: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	17, // 47: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	18, // 48: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	35, // 49: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	30, // 50: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	7,  // 51: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	9,  // 52: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	11, // 53: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	20, // 54: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	20, // 55: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	20, // 56: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	20, // 57: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	36, // 58: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	31, // 59: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	51, // [51:60] is the sub-list for method output_type
-	42, // [42:51] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	8,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
+	8,  // 1: splitkv.v1.BatchGetResponse.records:type_name -> splitkv.v1.Record
+	8,  // 2: splitkv.v1.ScanResponse.records:type_name -> splitkv.v1.Record
+	2,  // 3: splitkv.v1.Condition.kind:type_name -> splitkv.v1.Condition.Kind
+	3,  // 4: splitkv.v1.Mutation.kind:type_name -> splitkv.v1.Mutation.Kind
+	15, // 5: splitkv.v1.PutRequest.condition:type_name -> splitkv.v1.Condition
+	17, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
+	15, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
+	17, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
+	17, // 9: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
+	15, // 10: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
+	16, // 11: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
+	17, // 12: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
+	23, // 13: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
+	4,  // 14: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
+	22, // 15: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
+	24, // 16: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
+	35, // 17: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	22, // 18: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
+	24, // 19: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
+	5,  // 20: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
+	22, // 21: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
+	24, // 22: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
+	6,  // 23: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
+	25, // 24: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
+	1,  // 25: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
+	8,  // 26: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	27, // 27: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	8,  // 28: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	8,  // 29: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	17, // 30: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	8,  // 31: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	33, // 32: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	30, // 33: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	32, // 34: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	21, // 35: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	11, // 36: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	13, // 37: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	29, // 38: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	26, // 39: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	43, // 40: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	1,  // 41: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	8,  // 42: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	27, // 43: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	8,  // 44: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	31, // 45: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	42, // 46: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	36, // 47: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 48: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	24, // 49: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	37, // 50: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	34, // 51: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	35, // 52: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	7,  // 53: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	40, // 54: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	41, // 55: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	42, // 56: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	9,  // 57: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	11, // 58: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	13, // 59: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	18, // 60: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	19, // 61: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	20, // 62: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	21, // 63: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	43, // 64: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	38, // 65: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	10, // 66: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	12, // 67: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	14, // 68: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	28, // 69: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	28, // 70: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	28, // 71: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	28, // 72: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	44, // 73: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	39, // 74: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	66, // [66:75] is the sub-list for method output_type
+	57, // [57:66] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -3193,8 +3881,8 @@ func file_api_splitkv_v1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   32,
+			NumEnums:      8,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

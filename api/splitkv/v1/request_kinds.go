@@ -55,8 +55,8 @@ var (
 		Name: "txn", Field: 2, IsWrite: true,
 		isSet:           func(r *Request) bool { return r.Txn != nil },
 		copyOperation:   func(to, from *Request) { to.Txn = from.Txn },
-		validate:        func(r *Request) error { return r.Txn.validate() },
-		getFirstKey:     func(r *Request) []byte { return r.Txn.Mutations[0].Key },
+		validate:        func(r *Request) error { return r.Txn.validate(false) },
+		getFirstKey:     func(r *Request) []byte { return r.Txn.GetFirstKey() },
 		getWriteIDField: func(r *Request) **WriteID { return &r.Txn.WriteId },
 		countElements:   func(r *Request) ElementCounts { return r.Txn.countElements() },
 		estimateBytes:   func(r *Request) int { return r.Txn.estimateBytes() },
@@ -98,12 +98,22 @@ var (
 		validate:      func(r *Request) error { return r.GetRoutes.validate() },
 		getFirstKey:   func(r *Request) []byte { return r.GetRoutes.Start },
 	}
+	KindResolution = &RequestKind{
+		Name: "resolution", Field: 50, IsWrite: true, BypassesAdmission: true,
+		isSet:         func(r *Request) bool { return r.Resolution != nil },
+		copyOperation: func(to, from *Request) { to.Resolution = from.Resolution },
+		validate:      func(r *Request) error { return r.Resolution.validate() },
+		getFirstKey:   func(r *Request) []byte { return r.Resolution.getFirstKey() },
+		estimateBytes: func(r *Request) int { return r.Resolution.SizeVT() },
+		// A full disk must not keep locks. The prepares that it refuses bound what releases can still write.
+		summarizeWork: func(*Request) WorkSummary { return WorkSummary{OnlyDeletes: true} },
+	}
 	// KindNone is the kind of a request without a known operation, which is invalid.
 	KindNone = &RequestKind{Name: "none"}
 )
 
 // requestKinds has the most frequent kinds first.
-var requestKinds = []*RequestKind{KindTxn, KindGet, KindScan, KindLoad, KindGetRoutes}
+var requestKinds = []*RequestKind{KindTxn, KindGet, KindResolution, KindScan, KindLoad, KindGetRoutes}
 
 // Kind returns the kind of the request's operation.
 func (r *Request) Kind() *RequestKind {
@@ -135,7 +145,7 @@ func GetKindOfField(number protowire.Number) *RequestKind {
 // HasElements reports whether the operation has repeated fields.
 func (k *RequestKind) HasElements() bool { return k.countElements != nil }
 
-func (r *Request) validateOperation() error {
+func (r *Request) validateOperationCount() error {
 	setCount := 0
 	for _, kind := range requestKinds {
 		if kind.isSet(r) {
@@ -143,7 +153,7 @@ func (r *Request) validateOperation() error {
 		}
 	}
 	if setCount == 1 {
-		return r.Kind().validate(r)
+		return nil
 	}
 	names := make([]string, len(requestKinds))
 	for index, kind := range requestKinds {

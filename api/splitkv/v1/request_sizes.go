@@ -18,6 +18,9 @@ func (r *TxnRequest) estimateBytes() (byteCount int) {
 	for _, condition := range r.Conditions {
 		byteCount += len(condition.Key) + len(condition.Value)
 	}
+	if r.Phase != nil {
+		byteCount += r.Phase.SizeVT()
+	}
 	return byteCount
 }
 

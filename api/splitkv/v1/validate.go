@@ -40,8 +40,20 @@ const (
 )
 
 // Validate returns the first rule or limit that the request breaks. The answer
-// does not depend on how keys are sharded.
+// does not depend on how keys are sharded. A transaction that NeedsCoordinator is invalid.
 func (r *Request) Validate() error {
+	if err := r.validateEnvelope(); err != nil {
+		return err
+	}
+	return r.Kind().validate(r)
+}
+
+// ValidateCoordinated is Validate for a request whose transaction NeedsCoordinator.
+func (r *Request) ValidateCoordinated() error {
+	return cmp.Or(r.validateEnvelope(), r.Txn.validate(true))
+}
+
+func (r *Request) validateEnvelope() error {
 	if len(r.unknownFields) > 0 {
 		return validateNoUnknownField("Request", r.unknownFields)
 	}
@@ -52,15 +64,15 @@ func (r *Request) Validate() error {
 	if id != nil && (id.ClientHigh|id.ClientLow == 0 || id.Sequence == 0 || id.Watermark > id.Sequence) {
 		return errors.New("write_id needs a non-zero client, and a sequence of at least 1 and at least the watermark")
 	}
-	return r.validateOperation()
+	return r.validateOperationCount()
 }
 
 func (r *GetRoutesRequest) validate() error {
 	return (&ScanRequest{Start: r.Start, End: r.End}).validate()
 }
 
-func (r *TxnRequest) validate() error {
-	if len(r.Mutations) == 0 {
+func (r *TxnRequest) validate(isCoordinated bool) error {
+	if len(r.Mutations) == 0 && (r.Phase == nil || len(r.Conditions) == 0) {
 		return errors.New("transaction has no mutation")
 	}
 	if count := len(r.Conditions) + len(r.Mutations); count > MaxTxnOperations {
@@ -72,14 +84,14 @@ func (r *TxnRequest) validate() error {
 	if bytes.HasPrefix(r.IdempotencyKey, []byte(ReservedIdempotencyKeyPrefix)) {
 		return fmt.Errorf("idempotency key starts with %q, which is reserved", ReservedIdempotencyKeyPrefix)
 	}
-	partition := keys.Partition(r.Mutations[0].GetKey())
+	partition := keys.Partition(r.GetFirstKey())
 	size := 0
 	validateOperand := func(key, value []byte) error {
 		size += len(key) + len(value)
 		if err := ValidateRecord(key, value); err != nil {
 			return err
 		}
-		if other := keys.Partition(key); !bytes.Equal(other, partition) {
+		if other := keys.Partition(key); !bytes.Equal(other, partition) && !isCoordinated {
 			return fmt.Errorf("transaction spans partitions %.100q and %.100q; all keys must share the prefix through the first '#'",
 				partition, other)
 		}
@@ -89,7 +101,7 @@ func (r *TxnRequest) validate() error {
 		if err := validateOperand(mutation.GetKey(), mutation.GetValue()); err != nil {
 			return err
 		}
-		if err := mutation.validate(); err != nil {
+		if err := mutation.validate(isCoordinated || r.Phase != nil); err != nil {
 			return err
 		}
 	}
@@ -119,10 +131,10 @@ func (c *Condition) validate() error {
 	return fmt.Errorf("condition on key %.100q sets %s, which %v does not use", c.Key, unusedField, c.Kind)
 }
 
-func (m *Mutation) validate() error {
+func (m *Mutation) validate(allowsGet bool) error {
 	unusedField := ""
 	switch {
-	case m.Kind < Mutation_KIND_PUT || m.Kind > Mutation_KIND_SET_TTL:
+	case m.Kind < Mutation_KIND_PUT || m.Kind > Mutation_KIND_SET_TTL && (m.Kind != Mutation_KIND_GET || !allowsGet):
 		return fmt.Errorf("mutation of key %.100q has unknown kind %v", m.Key, m.Kind)
 	case m.TtlMs > uint64(MaxTTL.Milliseconds()):
 		return fmt.Errorf("TTL is %d ms; the limit is %d ms", m.TtlMs, MaxTTL.Milliseconds())
@@ -130,7 +142,7 @@ func (m *Mutation) validate() error {
 		return fmt.Errorf("increment has min %d above max %d", *m.Min, *m.Max)
 	case len(m.Value) > 0 && m.Kind != Mutation_KIND_PUT:
 		unusedField = "value"
-	case m.TtlMs != 0 && m.Kind == Mutation_KIND_DELETE:
+	case m.TtlMs != 0 && (m.Kind == Mutation_KIND_DELETE || m.Kind == Mutation_KIND_GET):
 		unusedField = "ttl_ms"
 	case (m.Delta != 0 || m.Min != nil || m.Max != nil) && m.Kind != Mutation_KIND_INCREMENT:
 		unusedField = "delta, min or max"

@@ -18,6 +18,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage"
@@ -26,7 +27,7 @@ import (
 const (
 	// unclaimedRetention is how long a capture waits for its backup's first Retain.
 	unclaimedRetention = time.Minute
-	// completeMarker is the last file of a capture's directory to become durable.
+	// completeMarker is the last file of a capture's directory to become durable. encodeCommits gives its content.
 	completeMarker = "COMPLETE"
 	// saveTaskCount shards are saved at once, because each waits for a series of syncs.
 	saveTaskCount = 2
@@ -149,7 +150,7 @@ func (a *Archive) measureFiles(path string) (byteCount int64) {
 }
 
 // save runs done once listSaved has the outcome.
-func (a *Archive) save(id uint64, captures []replica.Capture, done func()) {
+func (a *Archive) save(id uint64, captures []replica.Capture, commits []*peerpb.TxnCommit, done func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.isClosed || a.captures[id] != nil {
@@ -173,7 +174,7 @@ func (a *Archive) save(id uint64, captures []replica.Capture, done func()) {
 			a.mu.Lock()
 			saved.waitingExports = nil
 			a.mu.Unlock()
-			a.saveExports(id, saved, captures, func() {
+			a.saveExports(id, saved, captures, encodeCommits(commits), func() {
 				done()
 				release()
 			})
@@ -209,7 +210,7 @@ func linkExports(captures []replica.Capture, done func()) {
 	}
 }
 
-func (a *Archive) saveExports(id uint64, saved *savedCapture, captures []replica.Capture, done func()) {
+func (a *Archive) saveExports(id uint64, saved *savedCapture, captures []replica.Capture, marker []byte, done func()) {
 	fs := a.options.FS
 	env.ForEach(a.options.Runtime, len(captures), saveTaskCount, func(index int) error {
 		if a.options.IsDiskLow() {
@@ -223,7 +224,7 @@ func (a *Archive) saveExports(id uint64, saved *savedCapture, captures []replica
 		return export.Save(a.getPath(id, captures[index].Shard.Id))
 	}, func(err error) {
 		if err == nil {
-			err = errors.Join(diskio.WriteFile(fs, a.getPath(id, completeMarker), nil, vfs.WriteCategoryUnspecified),
+			err = errors.Join(diskio.WriteFile(fs, a.getPath(id, completeMarker), marker, vfs.WriteCategoryUnspecified),
 				diskio.SyncDirectory(fs, a.getPath(id, "")))
 		}
 		byteCount := a.measureFiles(a.getPath(id, ""))
@@ -322,14 +323,19 @@ func (a *Archive) OpenShard(id uint64, shardID ids.ShardID) (*kv.ShardReader, er
 		store.Close(unlock)
 		return nil, err
 	}
-	return &kv.ShardReader{
+	reader := &kv.ShardReader{
 		Shard: state.Shard, Index: state.Entry.Index, LastVersion: state.LastVersion, MissingResultsExpiry: state.Retries.GetMissingResultsExpiry(),
-		Reader: kv.Reader{Source: snapshot, LogTime: state.LogTime}, Revoked: revoked,
+		Reader: kv.Reader{Source: snapshot, LogTime: state.LogTime, Locks: state.Txns}, Revoked: revoked,
 		Close: func() {
 			snapshot.Close()
 			store.Close(unlock)
 		},
-	}, nil
+	}
+	if err := a.commitIntents(id, reader); err != nil {
+		reader.Close()
+		return nil, err
+	}
+	return reader, nil
 }
 
 func (a *Archive) lockShard(id uint64, shardID ids.ShardID) (revoked <-chan struct{}, unlock func(), err error) {

@@ -47,6 +47,7 @@ type attempt struct {
 	pending        map[ids.ShardID]ids.NodeID
 	lastReplyTimes map[ids.NodeID]time.Duration
 	longestPause   time.Duration
+	commits        []*peerpb.TxnCommit
 
 	isFinished bool
 	err        error
@@ -79,6 +80,9 @@ func (a *attempt) receiveReply(from ids.NodeID, reply *peerpb.CaptureMessage, no
 		return a.addLeaders(reply.Shards, now)
 	}
 	a.longestPause = max(a.longestPause, time.Duration(reply.PauseMicros)*time.Microsecond)
+	if len(reply.Shards) > 0 && a.pending[reply.Shards[0].Route.Shard.ShardID()] == from { // A duplicate may be of a later state.
+		a.commits = append(a.commits, reply.Commits...)
+	}
 	for _, captured := range reply.Shards {
 		id := captured.Route.Shard.ShardID()
 		switch {
@@ -141,6 +145,9 @@ func (a *attempt) requestStep(shards []*pb.ShardStatus) (requests []request) {
 		if messages[node] == nil {
 			messages[node] = &peerpb.CaptureMessage{CaptureId: a.id, Step: a.step, PauseMicros: uint32(a.pauseLimit.Microseconds())}
 			requests = append(requests, request{node, messages[node]})
+			if a.step == peerpb.CaptureMessage_STEP_SAVE {
+				messages[node].Commits = a.commits
+			}
 		}
 		messages[node].ShardIds = append(messages[node].ShardIds, shard.Route.Shard.Id)
 		a.pending[shard.Route.Shard.ShardID()] = node

@@ -108,6 +108,7 @@ func (p *Participant) releaseShards(request *peerpb.CaptureMessage, reply *reply
 	for _, shard := range shards {
 		shard.fence.Release(func(pause time.Duration, err error) {
 			p.queue.Post(func() {
+				reply.addCommits(shard.capture.Txns)
 				reply.longestPause = max(reply.longestPause, pause)
 				reply.addShard(shard.capture.Shard.Id, shard.capture.Index, err)
 			})
@@ -132,7 +133,7 @@ func (p *Participant) saveShards(request *peerpb.CaptureMessage, reply *replyBui
 	if captures == nil {
 		sendReply()
 	} else {
-		p.archive.save(request.CaptureId, captures, sendReply)
+		p.archive.save(request.CaptureId, captures, request.Commits, sendReply)
 	}
 }
 

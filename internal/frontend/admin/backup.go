@@ -72,6 +72,10 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 	if err != nil {
 		return err
 	}
+	if request.CaptureId == 0 && reader.Reader.Locks.HasLocks() {
+		reader.Close()
+		return status.Errorf(codes.Unavailable, "read shard %d: it has unfinished transactions, which only a backup of all shards at once can include", reader.Shard.Id)
+	}
 	// The log time of an idle shard does not reach the expiry.
 	if now, isConfirmed := s.node.Load().ReadClusterTime(); isConfirmed && now > reader.MissingResultsExpiry {
 		reader.MissingResultsExpiry = 0

@@ -24,6 +24,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/credit"
 	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/transactions"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -82,6 +83,8 @@ type Gateway struct {
 	searches  searchLimiter
 	replies   replySender
 	credits   credit.Budget
+	// Transactions must be set before the first request.
+	Transactions *transactions.Service
 	// DescribeNode, once set, answers other nodes' QueryNode.
 	DescribeNode atomic.Pointer[func() *pb.GetNodeResponse]
 
@@ -138,7 +141,9 @@ func (g *Gateway) execute(requests []*pb.Request, source origin, transit time.Du
 			continue
 		}
 		c.size, c.remainingMs = replica.EstimateSize(request), request.RemainingMs
-		calls = append(calls, c)
+		if !request.IsTxnStep() || !g.Transactions.LockWaiter.TakeStep(c.describeForLockWaiter()) {
+			calls = append(calls, c)
+		}
 	}
 	g.dispatch(calls)
 }

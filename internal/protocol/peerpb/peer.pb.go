@@ -2800,7 +2800,9 @@ type CaptureMessage struct {
 	Shards []*v1.ShardStatus `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	Error  string            `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
 	// A pause reached its limit.
-	HasExpired    bool `protobuf:"varint,8,opt,name=has_expired,json=hasExpired,proto3" json:"has_expired,omitempty"`
+	HasExpired bool `protobuf:"varint,8,opt,name=has_expired,json=hasExpired,proto3" json:"has_expired,omitempty"`
+	// In the reply to a release: the committed attempts among the shards' decisions. In a request to save: those of all shards.
+	Commits       []*TxnCommit `protobuf:"bytes,50,rep,name=commits,proto3" json:"commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2889,6 +2891,73 @@ func (x *CaptureMessage) GetHasExpired() bool {
 		return x.HasExpired
 	}
 	return false
+}
+
+func (x *CaptureMessage) GetCommits() []*TxnCommit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+type TxnCommit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow         uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnCommit) Reset() {
+	*x = TxnCommit{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnCommit) ProtoMessage() {}
+
+func (x *TxnCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
+func (*TxnCommit) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *TxnCommit) GetIdHigh() uint64 {
+	if x != nil {
+		return x.IdHigh
+	}
+	return 0
+}
+
+func (x *TxnCommit) GetIdLow() uint64 {
+	if x != nil {
+		return x.IdLow
+	}
+	return 0
+}
+
+func (x *TxnCommit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
@@ -3146,7 +3215,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"#\n" +
 	"\vSnapshotEnd\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05error\"\x9e\x03\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\"\xd4\x03\n" +
 	"\x0eCaptureMessage\x12\x1d\n" +
 	"\n" +
 	"capture_id\x18\x01 \x01(\x04R\tcaptureId\x128\n" +
@@ -3157,7 +3226,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12\x14\n" +
 	"\x05error\x18\a \x01(\tR\x05error\x12\x1f\n" +
 	"\vhas_expired\x18\b \x01(\bR\n" +
-	"hasExpired\"p\n" +
+	"hasExpired\x124\n" +
+	"\acommits\x182 \x03(\v2\x1a.splitkv.peer.v1.TxnCommitR\acommits\"p\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTEP_SURVEY\x10\x01\x12\x0e\n" +
@@ -3165,7 +3235,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"STEP_PAUSE\x10\x02\x12\x10\n" +
 	"\fSTEP_RELEASE\x10\x03\x12\r\n" +
 	"\tSTEP_SAVE\x10\x04\x12\x10\n" +
-	"\fSTEP_DISCARD\x10\x05B7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\fSTEP_DISCARD\x10\x05\"U\n" +
+	"\tTxnCommit\x12\x17\n" +
+	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
+	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversionB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once
@@ -3180,7 +3254,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -3214,15 +3288,16 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),         // 29: splitkv.peer.v1.SnapshotChunk
 	(*SnapshotEnd)(nil),           // 30: splitkv.peer.v1.SnapshotEnd
 	(*CaptureMessage)(nil),        // 31: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 32: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 33: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 34: splitkv.v1.Request
-	(*v1.Response)(nil),           // 35: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 36: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 37: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 38: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 39: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 40: splitkv.v1.GetNodeResponse
+	(*TxnCommit)(nil),             // 32: splitkv.peer.v1.TxnCommit
+	(*v1.SplitProgress)(nil),      // 33: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 34: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 35: splitkv.v1.Request
+	(*v1.Response)(nil),           // 36: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 37: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 38: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 39: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 40: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 41: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -3245,39 +3320,40 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
 	6,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
 	8,  // 19: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	32, // 20: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	33, // 21: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	33, // 22: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	33, // 23: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	33, // 20: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	34, // 21: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	34, // 22: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	34, // 23: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
 	0,  // 24: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
 	16, // 25: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
 	17, // 26: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	34, // 27: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	35, // 27: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
 	21, // 28: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
 	20, // 29: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	35, // 30: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	36, // 30: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
 	24, // 31: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
 	20, // 32: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
 	22, // 33: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	36, // 34: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	37, // 34: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
 	23, // 35: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	37, // 36: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	38, // 37: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	39, // 38: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	40, // 39: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	38, // 36: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	39, // 37: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	40, // 38: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	41, // 39: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
 	26, // 40: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
 	29, // 41: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
 	29, // 42: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
 	30, // 43: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	33, // 44: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	34, // 44: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
 	28, // 45: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
 	1,  // 46: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	38, // 47: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	39, // 47: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	32, // 48: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3301,7 +3377,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,7 @@ const (
 	RequestRelayAdviceField = 8
 
 	txnConditionsField = 1
+	txnPhaseField      = 50
 	TxnMutationsField  = 2
 	TxnWriteIDField    = 4
 

@@ -39,7 +39,9 @@ func (s DecodedSize) Validate() error {
 // MeasureMessage measures a message whose repeated fields are all at its top level, and hold no integers.
 func MeasureMessage(message []byte) (size DecodedSize, err error) {
 	err = visitFields(message, func(field Field) error {
-		if field.Content != nil {
+		if field.Number == txnPhaseField {
+			size.countNestedElements(field.Content)
+		} else if field.Content != nil {
 			size.elementCount++
 		}
 		return nil
@@ -65,6 +67,8 @@ func SummarizeRequest(request []byte) (summary RequestSummary, err error) {
 		case kind == pb.KindLoad:
 			summary.IsWrite = true
 			return visitFields(operation.Content, summary.countLoadField)
+		case kind == pb.KindResolution:
+			summary.countNestedElements(operation.Content)
 		case kind.HasElements():
 			summary.IsWrite = summary.IsWrite || kind.IsWrite
 			size, err := MeasureMessage(operation.Content)
@@ -75,6 +79,9 @@ func SummarizeRequest(request []byte) (summary RequestSummary, err error) {
 	})
 	return summary, err
 }
+
+// countNestedElements assumes the worst of a step of two-phase commit, which is refused only after it has been decoded.
+func (s *DecodedSize) countNestedElements(message []byte) { s.elementCount += len(message) }
 
 func (s *DecodedSize) countLoadField(field Field) error {
 	switch {

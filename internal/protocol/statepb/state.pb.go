@@ -25,6 +25,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TxnLock_Mode int32
+
+const (
+	// The key was only read.
+	TxnLock_MODE_SHARED TxnLock_Mode = 0
+	// The key gets delta added, and others may reserve increments too. value is the counter that the prepare returned.
+	TxnLock_MODE_RESERVED TxnLock_Mode = 1
+	// The key gets value and expires_at_micros.
+	TxnLock_MODE_PUT    TxnLock_Mode = 2
+	TxnLock_MODE_DELETE TxnLock_Mode = 3
+)
+
+// Enum value maps for TxnLock_Mode.
+var (
+	TxnLock_Mode_name = map[int32]string{
+		0: "MODE_SHARED",
+		1: "MODE_RESERVED",
+		2: "MODE_PUT",
+		3: "MODE_DELETE",
+	}
+	TxnLock_Mode_value = map[string]int32{
+		"MODE_SHARED":   0,
+		"MODE_RESERVED": 1,
+		"MODE_PUT":      2,
+		"MODE_DELETE":   3,
+	}
+)
+
+func (x TxnLock_Mode) Enum() *TxnLock_Mode {
+	p := new(TxnLock_Mode)
+	*p = x
+	return p
+}
+
+func (x TxnLock_Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TxnLock_Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_statepb_state_proto_enumTypes[0].Descriptor()
+}
+
+func (TxnLock_Mode) Type() protoreflect.EnumType {
+	return &file_internal_protocol_statepb_state_proto_enumTypes[0]
+}
+
+func (x TxnLock_Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TxnLock_Mode.Descriptor instead.
+func (TxnLock_Mode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type Catalog_State int32
 
 const (
@@ -81,11 +136,11 @@ func (x Catalog_State) String() string {
 }
 
 func (Catalog_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_statepb_state_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_statepb_state_proto_enumTypes[1].Descriptor()
 }
 
 func (Catalog_State) Type() protoreflect.EnumType {
-	return &file_internal_protocol_statepb_state_proto_enumTypes[0]
+	return &file_internal_protocol_statepb_state_proto_enumTypes[1]
 }
 
 func (x Catalog_State) Number() protoreflect.EnumNumber {
@@ -94,7 +149,7 @@ func (x Catalog_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_State.Descriptor instead.
 func (Catalog_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // What, besides a snapshot, returns a damaged replica to service.
@@ -138,11 +193,11 @@ func (x Catalog_Damage) String() string {
 }
 
 func (Catalog_Damage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_statepb_state_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_statepb_state_proto_enumTypes[2].Descriptor()
 }
 
 func (Catalog_Damage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_statepb_state_proto_enumTypes[1]
+	return &file_internal_protocol_statepb_state_proto_enumTypes[2]
 }
 
 func (x Catalog_Damage) Number() protoreflect.EnumNumber {
@@ -151,7 +206,7 @@ func (x Catalog_Damage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Damage.Descriptor instead.
 func (Catalog_Damage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4, 1}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10, 1}
 }
 
 // Applied is the replicated state that is not a row, as of one log index.
@@ -169,8 +224,10 @@ type Applied struct {
 	RetryTable []byte `protobuf:"bytes,6,opt,name=retry_table,json=retryTable,proto3" json:"retry_table,omitempty"`
 	// No row expires after this time; zero if no row has had a TTL.
 	LatestExpiryMicros int64 `protobuf:"varint,7,opt,name=latest_expiry_micros,json=latestExpiryMicros,proto3" json:"latest_expiry_micros,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The encoded TxnChanges that build the table of locks and decisions.
+	TxnTable      []byte `protobuf:"bytes,50,opt,name=txn_table,json=txnTable,proto3" json:"txn_table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Applied) Reset() {
@@ -252,6 +309,406 @@ func (x *Applied) GetLatestExpiryMicros() int64 {
 	return 0
 }
 
+func (x *Applied) GetTxnTable() []byte {
+	if x != nil {
+		return x.TxnTable
+	}
+	return nil
+}
+
+type TxnChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*TxnChange           `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnChanges) Reset() {
+	*x = TxnChanges{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnChanges) ProtoMessage() {}
+
+func (x *TxnChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnChanges.ProtoReflect.Descriptor instead.
+func (*TxnChanges) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TxnChanges) GetChanges() []*TxnChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// TxnChange sets one of its fields.
+type TxnChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Intent *TxnIntent             `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
+	// Removes an intent.
+	Release  *TxnReference `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	Decision *TxnDecision  `protobuf:"bytes,3,opt,name=decision,proto3" json:"decision,omitempty"`
+	// Removes a decision.
+	Forget        *TxnReference `protobuf:"bytes,4,opt,name=forget,proto3" json:"forget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnChange) Reset() {
+	*x = TxnChange{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnChange) ProtoMessage() {}
+
+func (x *TxnChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnChange.ProtoReflect.Descriptor instead.
+func (*TxnChange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TxnChange) GetIntent() *TxnIntent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *TxnChange) GetRelease() *TxnReference {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *TxnChange) GetDecision() *TxnDecision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *TxnChange) GetForget() *TxnReference {
+	if x != nil {
+		return x.Forget
+	}
+	return nil
+}
+
+type TxnReference struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IdHigh uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow  uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	// For an intent: any one of its keys.
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnReference) Reset() {
+	*x = TxnReference{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnReference) ProtoMessage() {}
+
+func (x *TxnReference) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnReference.ProtoReflect.Descriptor instead.
+func (*TxnReference) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TxnReference) GetIdHigh() uint64 {
+	if x != nil {
+		return x.IdHigh
+	}
+	return 0
+}
+
+func (x *TxnReference) GetIdLow() uint64 {
+	if x != nil {
+		return x.IdLow
+	}
+	return 0
+}
+
+func (x *TxnReference) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// TxnIntent is a prepared part of an attempt, in one partition.
+type TxnIntent struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *v1.TxnAttempt         `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Above every version that the shard had assigned before.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// One for each key.
+	Locks         []*TxnLock `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnIntent) Reset() {
+	*x = TxnIntent{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnIntent) ProtoMessage() {}
+
+func (x *TxnIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnIntent.ProtoReflect.Descriptor instead.
+func (*TxnIntent) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TxnIntent) GetAttempt() *v1.TxnAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *TxnIntent) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TxnIntent) GetLocks() []*TxnLock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+type TxnLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Mode  TxnLock_Mode           `protobuf:"varint,2,opt,name=mode,proto3,enum=splitkv.state.v1.TxnLock_Mode" json:"mode,omitempty"`
+	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// For a shared lock: that of the record that was read.
+	ExpiresAtMicros int64  `protobuf:"varint,4,opt,name=expires_at_micros,json=expiresAtMicros,proto3" json:"expires_at_micros,omitempty"`
+	Delta           int64  `protobuf:"zigzag64,5,opt,name=delta,proto3" json:"delta,omitempty"`
+	Min             *int64 `protobuf:"zigzag64,6,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max             *int64 `protobuf:"zigzag64,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TxnLock) Reset() {
+	*x = TxnLock{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnLock) ProtoMessage() {}
+
+func (x *TxnLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnLock.ProtoReflect.Descriptor instead.
+func (*TxnLock) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TxnLock) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TxnLock) GetMode() TxnLock_Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return TxnLock_MODE_SHARED
+}
+
+func (x *TxnLock) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *TxnLock) GetExpiresAtMicros() int64 {
+	if x != nil {
+		return x.ExpiresAtMicros
+	}
+	return 0
+}
+
+func (x *TxnLock) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+func (x *TxnLock) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *TxnLock) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
+type TxnDecision struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *v1.TxnAttempt         `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Zero if the attempt was aborted.
+	CommitVersion uint64               `protobuf:"varint,2,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
+	Participants  []*v1.TxnParticipant `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnDecision) Reset() {
+	*x = TxnDecision{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnDecision) ProtoMessage() {}
+
+func (x *TxnDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnDecision.ProtoReflect.Descriptor instead.
+func (*TxnDecision) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TxnDecision) GetAttempt() *v1.TxnAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *TxnDecision) GetCommitVersion() uint64 {
+	if x != nil {
+		return x.CommitVersion
+	}
+	return 0
+}
+
+func (x *TxnDecision) GetParticipants() []*v1.TxnParticipant {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
 // Control is the body of a log entry that carries no effects.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +727,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[1]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +739,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[1]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +752,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Control) GetCommand() isControl_Command {
@@ -416,7 +873,7 @@ type SplitCommit struct {
 
 func (x *SplitCommit) Reset() {
 	*x = SplitCommit{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[2]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +885,7 @@ func (x *SplitCommit) String() string {
 func (*SplitCommit) ProtoMessage() {}
 
 func (x *SplitCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[2]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +898,7 @@ func (x *SplitCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommit.ProtoReflect.Descriptor instead.
 func (*SplitCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitCommit) GetSplitId() uint64 {
@@ -482,7 +939,7 @@ type SplitAbort struct {
 
 func (x *SplitAbort) Reset() {
 	*x = SplitAbort{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +951,7 @@ func (x *SplitAbort) String() string {
 func (*SplitAbort) ProtoMessage() {}
 
 func (x *SplitAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +964,7 @@ func (x *SplitAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitAbort.ProtoReflect.Descriptor instead.
 func (*SplitAbort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SplitAbort) GetSplitId() uint64 {
@@ -554,7 +1011,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +1023,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +1036,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Catalog) GetFormatVersion() uint32 {
@@ -684,7 +1141,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +1153,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +1166,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -790,7 +1247,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1259,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1272,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerPosition) GetNodeId() uint64 {
@@ -872,7 +1329,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1341,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1354,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -925,7 +1382,7 @@ var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\x8c\x02\n" +
+	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xa9\x02\n" +
 	"\aApplied\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x12\n" +
@@ -934,7 +1391,43 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05split\x18\x05 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12\x1f\n" +
 	"\vretry_table\x18\x06 \x01(\fR\n" +
 	"retryTable\x120\n" +
-	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\"\xed\x02\n" +
+	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\x12\x1b\n" +
+	"\ttxn_table\x182 \x01(\fR\btxnTable\"C\n" +
+	"\n" +
+	"TxnChanges\x125\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xed\x01\n" +
+	"\tTxnChange\x123\n" +
+	"\x06intent\x18\x01 \x01(\v2\x1b.splitkv.state.v1.TxnIntentR\x06intent\x128\n" +
+	"\arelease\x18\x02 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\arelease\x129\n" +
+	"\bdecision\x18\x03 \x01(\v2\x1d.splitkv.state.v1.TxnDecisionR\bdecision\x126\n" +
+	"\x06forget\x18\x04 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\x06forget\"P\n" +
+	"\fTxnReference\x12\x17\n" +
+	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
+	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\x88\x01\n" +
+	"\tTxnIntent\x120\n" +
+	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
+	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\"\xb0\x02\n" +
+	"\aTxnLock\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12*\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\x12\x14\n" +
+	"\x05delta\x18\x05 \x01(\x12R\x05delta\x12\x15\n" +
+	"\x03min\x18\x06 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\"I\n" +
+	"\x04Mode\x12\x0f\n" +
+	"\vMODE_SHARED\x10\x00\x12\x11\n" +
+	"\rMODE_RESERVED\x10\x01\x12\f\n" +
+	"\bMODE_PUT\x10\x02\x12\x0f\n" +
+	"\vMODE_DELETE\x10\x03B\x06\n" +
+	"\x04_minB\x06\n" +
+	"\x04_max\"\xa6\x01\n" +
+	"\vTxnDecision\x120\n" +
+	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
+	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
+	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\xed\x02\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -1027,41 +1520,60 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_statepb_state_proto_rawDescData
 }
 
-var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
-	(Catalog_State)(0),            // 0: splitkv.state.v1.Catalog.State
-	(Catalog_Damage)(0),           // 1: splitkv.state.v1.Catalog.Damage
-	(*Applied)(nil),               // 2: splitkv.state.v1.Applied
-	(*Control)(nil),               // 3: splitkv.state.v1.Control
-	(*SplitCommit)(nil),           // 4: splitkv.state.v1.SplitCommit
-	(*SplitAbort)(nil),            // 5: splitkv.state.v1.SplitAbort
-	(*Catalog)(nil),               // 6: splitkv.state.v1.Catalog
-	(*Identity)(nil),              // 7: splitkv.state.v1.Identity
-	(*PeerPosition)(nil),          // 8: splitkv.state.v1.PeerPosition
-	(*PeerEpoch)(nil),             // 9: splitkv.state.v1.PeerEpoch
-	(*v1.Shard)(nil),              // 10: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 11: splitkv.v1.Split
-	(*v1.SetCopyRateRequest)(nil), // 12: splitkv.v1.SetCopyRateRequest
+	(TxnLock_Mode)(0),             // 0: splitkv.state.v1.TxnLock.Mode
+	(Catalog_State)(0),            // 1: splitkv.state.v1.Catalog.State
+	(Catalog_Damage)(0),           // 2: splitkv.state.v1.Catalog.Damage
+	(*Applied)(nil),               // 3: splitkv.state.v1.Applied
+	(*TxnChanges)(nil),            // 4: splitkv.state.v1.TxnChanges
+	(*TxnChange)(nil),             // 5: splitkv.state.v1.TxnChange
+	(*TxnReference)(nil),          // 6: splitkv.state.v1.TxnReference
+	(*TxnIntent)(nil),             // 7: splitkv.state.v1.TxnIntent
+	(*TxnLock)(nil),               // 8: splitkv.state.v1.TxnLock
+	(*TxnDecision)(nil),           // 9: splitkv.state.v1.TxnDecision
+	(*Control)(nil),               // 10: splitkv.state.v1.Control
+	(*SplitCommit)(nil),           // 11: splitkv.state.v1.SplitCommit
+	(*SplitAbort)(nil),            // 12: splitkv.state.v1.SplitAbort
+	(*Catalog)(nil),               // 13: splitkv.state.v1.Catalog
+	(*Identity)(nil),              // 14: splitkv.state.v1.Identity
+	(*PeerPosition)(nil),          // 15: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 16: splitkv.state.v1.PeerEpoch
+	(*v1.Shard)(nil),              // 17: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 18: splitkv.v1.Split
+	(*v1.TxnAttempt)(nil),         // 19: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 20: splitkv.v1.TxnParticipant
+	(*v1.SetCopyRateRequest)(nil), // 21: splitkv.v1.SetCopyRateRequest
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	10, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	11, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	11, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	4,  // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	5,  // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	10, // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	12, // 6: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	0,  // 7: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	10, // 8: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	1,  // 9: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	9,  // 10: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	8,  // 11: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	18, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	5,  // 2: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
+	7,  // 3: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
+	6,  // 4: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
+	9,  // 5: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
+	6,  // 6: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
+	19, // 7: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	8,  // 8: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 9: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	19, // 10: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	20, // 11: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	18, // 12: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	11, // 13: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	12, // 14: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	17, // 15: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	21, // 16: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	1,  // 17: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	17, // 18: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 19: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	16, // 20: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	15, // 21: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -1069,7 +1581,8 @@ func file_internal_protocol_statepb_state_proto_init() {
 	if File_internal_protocol_statepb_state_proto != nil {
 		return
 	}
-	file_internal_protocol_statepb_state_proto_msgTypes[1].OneofWrappers = []any{
+	file_internal_protocol_statepb_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_protocol_statepb_state_proto_msgTypes[7].OneofWrappers = []any{
 		(*Control_SplitBegin)(nil),
 		(*Control_SplitCommit)(nil),
 		(*Control_SplitAbort)(nil),
@@ -1082,8 +1595,8 @@ func file_internal_protocol_statepb_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   8,
+			NumEnums:      3,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -27,6 +28,8 @@ const (
 	EntryFormatCompact EntryFormat = 2
 
 	maxEntryFormat = EntryFormatCompact
+	// txnChangesFlag is added to the format's byte if the entry has TxnChanges in place of Control.
+	txnChangesFlag = 0x80
 )
 
 // selectEntryFormat returns the newest format that version allows.
@@ -54,6 +57,8 @@ type Entry struct {
 	LatestExpiry ids.Timestamp
 	// Control is opaque to this package.
 	Control []byte
+	// TxnChanges is for txntable.Applied.ApplyEntry.
+	TxnChanges []byte
 
 	effects, results []byte
 }
@@ -63,7 +68,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return Entry{}, ErrMalformed
 	}
-	format := EntryFormat(data[0])
+	format := EntryFormat(data[0] &^ txnChangesFlag)
 	if format < EntryFormatPlain || format > maxEntryFormat {
 		return Entry{}, fmt.Errorf("log entry has format version %d; this release reads up to version %d",
 			format, maxEntryFormat)
@@ -78,7 +83,11 @@ func DecodeEntry(data []byte) (Entry, error) {
 	}
 	effectsSize, resultsSize := d.readUint64(), d.readUint64()
 	entry.effects, entry.results = d.readBytes(effectsSize), d.readBytes(resultsSize)
-	entry.Control = d.data
+	if data[0]&txnChangesFlag != 0 {
+		entry.TxnChanges = d.data
+	} else {
+		entry.Control = d.data
+	}
 	return entry, d.err
 }
 
@@ -121,6 +130,7 @@ type entryBuilder struct {
 	effectCoder effectCoder
 	resultCoder resultCoder
 	compressor  compressor
+	txnChanges  []*statepb.TxnChange
 	// largeEffects lets successive large entries share a buffer, until the next garbage collection.
 	largeEffects weak.Pointer[[]byte]
 	// byteCount is about the size in format 1, which stands for the memory and the work of the entry.
@@ -165,6 +175,10 @@ func (b *entryBuilder) addResult(client clientID, watermark uint64, stored store
 	}
 }
 
+func (b *entryBuilder) addTxnChange(change *statepb.TxnChange) {
+	b.txnChanges, b.byteCount = append(b.txnChanges, change), b.byteCount+change.SizeVT()
+}
+
 // finish returns the encoding, which is valid until begin.
 func (b *entryBuilder) finish(control []byte) []byte {
 	if b.Format >= EntryFormatCompact {
@@ -178,6 +192,11 @@ func (b *entryBuilder) finish(control []byte) []byte {
 		binary.LittleEndian.PutUint64(b.effects[1+8*index:], field)
 	}
 	b.effects = append(append(b.effects, b.results...), control...)
+	if len(b.txnChanges) > 0 {
+		changes, _ := (&statepb.TxnChanges{Changes: b.txnChanges}).MarshalVT() // cannot fail
+		b.effects, b.txnChanges = append(b.effects, changes...), nil
+		b.effects[0] |= txnChangesFlag
+	}
 	encoding := b.effects
 	if cap(b.effects) > maxRetainedBufferBytes {
 		b.effects, b.largeEffects = nil, weak.Pointer[[]byte]{}

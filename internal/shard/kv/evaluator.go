@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // expiryGrace is added to each TTL. It covers the offset between two correct clocks,
@@ -26,8 +27,8 @@ const (
 	// maxLoadEffectBytes ends a load of tiny records, whose effects are mostly overhead.
 	maxLoadEffectBytes = 2 * pb.MaxRequestBytes
 	// MaxWriteBytes bounds what one write adds to an entry: its own keys and values,
-	// the values that it keeps, and their overhead. A conflict's two results are smaller.
-	MaxWriteBytes = pb.MaxRequestBytes + pb.MaxStoredOperandBytes + 64<<10
+	// the values that it keeps, their overhead, and two copies of what its gets return.
+	MaxWriteBytes = pb.MaxRequestBytes + pb.MaxStoredOperandBytes + 2*pb.MaxTxnReadBytes + 64<<10
 )
 
 // TimeBounds brackets the present, unless a majority of clocks is wrong.
@@ -41,8 +42,9 @@ type Base struct {
 	Range       keys.Range
 	LogTime     ids.Timestamp
 	LastVersion ids.Version
-	// Retries becomes the Evaluator's own.
+	// Retries and Txns, which may be nil, become the Evaluator's own.
 	Retries *RetryTable
+	Txns    *txntable.Table
 	// RetryPool is charged for all retry tables of the node. It may be nil.
 	RetryPool *budget.Pool
 }
@@ -53,6 +55,7 @@ type Base struct {
 type Evaluator struct {
 	keyRange keys.Range
 	retries  *RetryTable
+	txns     *txntable.Table
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
@@ -84,6 +87,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 	return &Evaluator{
 		keyRange:    base.Range,
 		retries:     base.Retries,
+		txns:        base.Txns.Clone(),
 		retryPool:   base.RetryPool,
 		records:     newOverlay(),
 		idempotency: newOverlay(),
@@ -145,6 +149,9 @@ func (e *Evaluator) Release(index ids.Index) {
 // Evaluate adds write to the entry and fills in the empty response. An error
 // means that a stored result is corrupt.
 func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
+	if write.phase != nil {
+		defer e.reportCommit(write.phase.Attempt, response) // after the result has been stored
+	}
 	id := &write.id
 	if id.sequence != 0 {
 		stored, acknowledged := e.retries.find(id)
@@ -158,7 +165,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	if err := e.evaluateOperation(write, response); err != nil {
 		return err
 	}
-	if response.Failure == staleOperands {
+	if response.Failure != nil && isPostponed(response.Failure) {
 		setRefusalOutcome(id.isInDoubt, response)
 		return nil
 	}
@@ -175,6 +182,11 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	return nil
 }
 
+// isPostponed reports whether the write may succeed later, so that failure must not be stored as its result.
+func isPostponed(failure *pb.Failure) bool {
+	return failure == staleOperands || failure == attemptAborted || failure == txnTableFull || failure.IsLocked()
+}
+
 func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error {
 	if write.request == nil {
 		e.evaluateTxn(write, response)
@@ -183,8 +195,11 @@ func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error
 	switch kind, load := write.request.Kind(), write.request.Load; {
 	case kind == pb.KindTxn:
 		return e.evaluateIdempotentTxn(write, response)
+	case kind == pb.KindResolution:
+		e.evaluateResolution(write, response)
 	case kind != pb.KindLoad:
 		rejectKind(write.request, response)
+	case e.refuseLockedLoad(load, response):
 	case len(load.IdempotencyResults) > 0:
 		e.loadIdempotencyResults(load.IdempotencyResults, response)
 	case load.Session != nil:
@@ -303,7 +318,7 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 func (e *Evaluator) Purge(storeKeys [][]byte) {
 	for _, storeKey := range storeKeys {
 		// Other writes see the row as absent either way, so the overlay needs no deletion.
-		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) {
+		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) && !e.isLocked(keys.UserKey(storeKey)) {
 			e.entry.addEffect(storeKey, record{})
 		}
 	}

@@ -1,7 +1,7 @@
 package kv
 
 import (
-	"crypto/sha256"
+	"slices"
 	"sync"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -109,6 +109,9 @@ func (f *fetcher) addTargets(write *Write) {
 	for _, loaded := range write.request.GetLoad().GetConditionalRecords() {
 		f.addTarget(loaded.Key, nil)
 	}
+	for _, key := range write.request.GetResolution().GetParticipant().GetCounterKeys() {
+		f.addTarget(key, nil)
+	}
 	for index := range write.conditions {
 		f.addTarget(write.conditions[index].key, &write.conditions[index])
 	}
@@ -173,14 +176,16 @@ func (f *fetcher) readRecord(storeKey []byte) (record, error) {
 }
 
 func (m *mutation) readsRecord() bool {
-	return m.kind == pb.Mutation_KIND_INCREMENT || m.kind == pb.Mutation_KIND_SET_TTL
+	return m.kind != pb.Mutation_KIND_PUT && m.kind != pb.Mutation_KIND_DELETE
 }
 
 func newIdempotencyRow(txn *pb.TxnRequest) *idempotencyRow {
-	content, _ := (&pb.TxnRequest{Conditions: txn.Conditions, Mutations: txn.Mutations}).MarshalVT() // cannot fail
-	digest := sha256.Sum256(content)
+	fingerprint := slices.Clip(txn.Phase.GetFingerprint())
+	if txn.Phase == nil {
+		fingerprint = txn.ComputeFingerprint()
+	}
 	return &idempotencyRow{
 		hashedKey:   hashKey(keys.AppendIdempotencyKey(nil, keys.Partition(txn.Mutations[0].Key), txn.IdempotencyKey)),
-		fingerprint: digest[:fingerprintBytes:fingerprintBytes],
+		fingerprint: fingerprint,
 	}
 }

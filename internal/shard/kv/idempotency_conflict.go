@@ -32,7 +32,8 @@ func getValueRowKey(conflict *pb.Record, checksum uint64) hashedKey {
 // newIdempotencyResult returns the result for a row that lasts until expiry, and writes its value row if it needs one.
 func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, expiry ids.Timestamp) result {
 	valueBytes := len(response.Current.GetValue())
-	if valueBytes <= smallConflictBytes || e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) {
+	// The conflict of a phase may lie in another partition, which cannot hold the value row.
+	if valueBytes <= smallConflictBytes || write.phase != nil || e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) {
 		return newResult(response)
 	}
 	checksum := checksumValue(response.Current.Value)

@@ -11,10 +11,11 @@ import (
 )
 
 // fingerprintBytes of a request's digest precede its result in an idempotency row.
-const fingerprintBytes = 16
+const fingerprintBytes = pb.FingerprintBytes
 
-// maxIdempotencyRowBytes bounds what a transaction can store: a conflict, with the largest record.
-const maxIdempotencyRowBytes = pb.MaxValueBytes + pb.MaxKeyBytes + 1<<10
+// maxIdempotencyRowBytes bounds what a transaction can store: a conflict with the largest
+// record, or as many bytes in the records of its gets, each with a version and an expiry.
+const maxIdempotencyRowBytes = pb.MaxTxnReadBytes + 8<<10
 
 // ScanIdempotencyResults visits, in order, the unexpired results of the
 // partitions from start, a partition boundary, to the end of the shard.

@@ -16,8 +16,10 @@ type PreparedWrite struct {
 	id         writeID
 	conditions []condition
 	mutations  []mutation
-	// request is kept only for a load, and for a transaction with an idempotency key.
+	// request is nil for a transaction without an idempotency key.
 	request *pb.Request
+	// phase is nil unless the write is part of a coordinated transaction.
+	phase *pb.TxnPhase
 }
 
 type writeID struct {
@@ -31,6 +33,10 @@ type writeID struct {
 type hashedKey struct {
 	key  []byte
 	hash keyHash
+}
+
+func (k hashedKey) equals(other hashedKey) bool {
+	return k.hash == other.hash && bytes.Equal(k.key, other.key)
 }
 
 type condition struct {
@@ -85,6 +91,7 @@ func (p *Preparer) PrepareWrite(request *pb.Request) *PreparedWrite {
 	}
 	if txn != nil {
 		w.conditions, w.mutations = cutFirst(&p.conditions, len(txn.Conditions)), cutFirst(&p.mutations, len(txn.Mutations))
+		w.phase = txn.Phase
 		w.copyOperations(txn)
 	}
 	return w
@@ -114,7 +121,10 @@ func (w *PreparedWrite) copyOperations(txn *pb.TxnRequest) {
 		c := &w.conditions[index]
 		c.kind, c.version, c.value = source.Kind, ids.Version(source.Version), source.Value
 		// A condition usually tests the key that is written. Later tasks then load only one copy of it.
-		if c.hashedKey = w.mutations[min(index, len(w.mutations)-1)].hashedKey; !bytes.Equal(c.key, source.Key) {
+		if len(w.mutations) > 0 {
+			c.hashedKey = w.mutations[min(index, len(w.mutations)-1)].hashedKey
+		}
+		if !bytes.Equal(c.key, source.Key) {
 			c.hashedKey = hashKey(source.Key)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // A response ends with the record that takes it to maxResponseBytes.
@@ -22,6 +23,8 @@ type Reader struct {
 	Source  RowSource
 	Range   keys.Range
 	LogTime ids.Timestamp
+	// Locks is the table at the index of Source. It may be nil.
+	Locks *txntable.Table
 	// Now is a lower bound on the present; zero disables ErrExpiryPending.
 	Now ids.Timestamp
 	// LatestExpiry is at least the expiry of every record in Source.
@@ -41,19 +44,24 @@ type Reader struct {
 // A request that continues a snapshot reads only one partition, because the snapshot may be old.
 func (r *Reader) Read(request *pb.Request) (*pb.Response, error) {
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
+	var err error
 	switch request.Kind() {
 	case pb.KindGet:
-		return response, r.get(request.Get, response)
+		err = r.get(request.Get, response)
 	case pb.KindScan:
-		return response, r.scan(request.Scan, response)
+		err = r.scan(request.Scan, response)
+	default:
+		rejectKind(request, response)
 	}
-	rejectKind(request, response)
-	return response, nil
+	if locked, isLocked := errors.AsType[lockedError](err); isLocked {
+		setRejection(locked.NewFailure(), response)
+		return response, nil
+	}
+	return response, err
 }
 
 func rejectKind(request *pb.Request, response *pb.Response) {
-	response.Outcome = pb.Outcome_OUTCOME_REJECTED
-	response.Failure = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "a shard serves no request of kind " + request.Kind().Name}
+	setRejection(&pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "a shard serves no request of kind " + request.Kind().Name}, response)
 }
 
 func (r *Reader) decodeVisible(row []byte) (record, error) {
@@ -65,7 +73,10 @@ func (r *Reader) decodeVisible(row []byte) (record, error) {
 }
 
 // pinSource returns ErrExpiryPending if any record may be due, because a pinned snapshot's log time cannot advance.
-func (r *Reader) pinSource() (snapshotID uint64, _ error) {
+func (r *Reader) pinSource(nextKey []byte) (snapshotID uint64, _ error) {
+	if err := r.checkPartitionLocks(nextKey); err != nil {
+		return 0, err
+	}
 	if min(r.Now, r.LatestExpiry) > r.LogTime {
 		return 0, ErrExpiryPending
 	}
@@ -76,6 +87,9 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 	if request.SnapshotId != r.SnapshotID {
 		rejectLostSnapshot(response, request.Keys[0])
 		return nil
+	}
+	if err := r.checkKeyLocks(request.Keys); err != nil {
+		return err
 	}
 	response.SnapshotId = r.SnapshotID
 	isInFirstPartition := func(key []byte) bool { return bytes.Equal(keys.Partition(key), keys.Partition(request.Keys[0])) }
@@ -90,7 +104,7 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 				break
 			}
 			var err error
-			response.SnapshotId, err = r.pinSource()
+			response.SnapshotId, err = r.pinSource(key)
 			return err
 		}
 		r.storeKey = keys.AppendRecordKey(r.storeKey[:0], key)
@@ -136,16 +150,23 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 		requested = requested.Intersect(keys.Range{End: keys.PrefixEnd(keys.Partition(request.Start))})
 	}
 	if isContinued && r.SnapshotID == 0 {
+		if err := r.checkPartitionLocks(request.Start); err != nil {
+			return err
+		}
 		if matches, err := r.matchesCursor(cursor, request.Start); err != nil || !matches {
 			rejectLostSnapshot(response, request.Start)
 			return err
 		}
 	}
-	scanned, page := r.Range.Intersect(requested), newScanPage(request)
+	scanned, err := r.trimLockedRange(r.Range.Intersect(requested))
+	if err != nil {
+		return err
+	}
+	page := newScanPage(request)
 	if !bytes.Equal(scanned.End, request.End) {
 		page.nextStart = scanned.End
 	}
-	err := r.scanRecords(scanned, page.addRow)
+	err = r.scanRecords(scanned, page.addRow)
 	if r.CopiedBytes += page.byteCount; err != nil {
 		return err
 	}
@@ -157,7 +178,7 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 		response.DividesPartition = true
 		return nil
 	}
-	snapshotID, err := r.pinSource()
+	snapshotID, err := r.pinSource(page.nextStart)
 	if err != nil {
 		return err
 	}
@@ -194,28 +215,6 @@ func copyRecord(key []byte, stored record) *pb.Record {
 	buffer := append(append(make([]byte, 0, len(key)+len(stored.value)), key...), stored.value...)
 	stored.value = buffer[len(key):]
 	return stored.toProto(buffer[:len(key):len(key)])
-}
-
-// ShardReader streams one snapshot of a whole shard, for a backup.
-type ShardReader struct {
-	Shard *pb.Shard
-	Index ids.Index
-	// LastVersion is at least the version of every record that the shard has held.
-	LastVersion ids.Version
-	// MissingResultsExpiry is that of the retry table.
-	MissingResultsExpiry ids.Timestamp
-	Reader               Reader
-	// Close releases the snapshot.
-	Close func()
-	// Revoked is closed once the node waits for Close, to replace or delete the files.
-	Revoked <-chan struct{}
-}
-
-// Scan visits, in order, the records from start to the end of the shard.
-func (s *ShardReader) Scan(start []byte, visit func(*pb.Record) (more bool)) error {
-	return s.Reader.scanRecords(s.Shard.Range().Intersect(keys.Range{Start: start}), func(key []byte, stored record) bool {
-		return !stored.isPresent() || visit(copyRecord(key, stored))
-	})
 }
 
 // FindExpired reads about byteLimit bytes of span, and returns the keys of the

@@ -14,25 +14,42 @@ func (e *Evaluator) getTTLBase(write *Write) ids.Timestamp {
 	return max(e.ttlBase, write.RequestTime.Add(expiryGrace))
 }
 
+func setRejection(failure *pb.Failure, response *pb.Response) {
+	*response = pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}
+}
+
 func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
+	defer func() { clear(e.staged) }() // The values alias the request's frame.
 	if failure := e.checkOperands(write); failure != nil {
-		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
-		return
+		setRejection(failure, response)
+	} else if write.phase != nil {
+		e.evaluatePhase(write, response)
+	} else if failure := e.checkTxnLocks(write, nil); failure != nil {
+		setRejection(failure, response)
+	} else if e.stageMutations(write, e.getNextVersion(), response); response.Outcome == pb.Outcome_OUTCOME_APPLIED {
+		for index := range e.staged {
+			e.putRecord(write.mutations[index].hashedKey, e.staged[index])
+		}
+		response.Version = uint64(e.assignVersion())
 	}
+}
+
+// stageMutations sets the response's outcome and results, and e.staged. For a conflict,
+// it returns the index of the failed operation among the conditions and then the mutations.
+func (e *Evaluator) stageMutations(write *Write, version ids.Version, response *pb.Response) (conflictIndex int) {
 	setConflict := func(key []byte, current record) {
-		response.Outcome, response.Current, response.Counters = pb.Outcome_OUTCOME_CONFLICT, current.toProto(key), nil
+		response.Outcome, response.Current, response.Counters, response.Records = pb.Outcome_OUTCOME_CONFLICT, current.toProto(key), nil, nil
 	}
 	for index := range write.conditions {
 		c := &write.conditions[index]
 		if current := e.getRecord(c.hashedKey, &write.operands[index]); !c.isMetBy(current) {
 			setConflict(c.key, current)
-			return
+			return index
 		}
 	}
 
-	version, keptBytes, operands := e.getNextVersion(), 0, write.operands[len(write.conditions):]
+	keptBytes, operands := 0, write.operands[len(write.conditions):]
 	e.staged = e.staged[:0]
-	defer func() { clear(e.staged) }() // The values alias the request's frame.
 	for index := range write.mutations {
 		m := &write.mutations[index]
 		next := record{version: version, value: m.value}
@@ -46,21 +63,17 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 			current := e.getRecord(m.hashedKey, &operands[0])
 			if !m.modifyRecord(e.getStaged(write, m.key, current), &next, response) {
 				setConflict(m.key, current)
-				return
+				return len(write.conditions) + index
 			}
 			keptBytes, operands = keptBytes+len(next.value), operands[1:]
 		}
 		e.staged = append(e.staged, next)
 	}
 	// Fetch has not seen the values of the overlay, nor the transaction's own.
-	if keptBytes > pb.MaxStoredOperandBytes {
-		response.Outcome, response.Failure, response.Counters = pb.Outcome_OUTCOME_REJECTED, oversizedOperands, nil
-		return
+	if response.Outcome = pb.Outcome_OUTCOME_APPLIED; keptBytes > pb.MaxStoredOperandBytes {
+		setRejection(oversizedOperands, response)
 	}
-	for index := range e.staged {
-		e.putRecord(write.mutations[index].hashedKey, e.staged[index])
-	}
-	response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, uint64(e.assignVersion())
+	return 0
 }
 
 func (e *Evaluator) getRecord(key hashedKey, fetched *record) record {
@@ -93,16 +106,17 @@ func (c *condition) isMetBy(current record) bool {
 // modifyRecord completes next for a mutation that reads current, and returns
 // false on a conflict.
 func (m *mutation) modifyRecord(current record, next *record, response *pb.Response) bool {
-	if m.kind == pb.Mutation_KIND_SET_TTL {
+	switch m.kind {
+	case pb.Mutation_KIND_SET_TTL:
 		next.value = current.value
 		return current.isPresent()
+	case pb.Mutation_KIND_GET:
+		*next, response.Records = current, append(response.Records, current.toProto(m.key))
+		return true
 	}
-	var counter int64
-	if current.isPresent() {
-		var err error
-		if counter, err = strconv.ParseInt(string(current.value), 10, 64); err != nil {
-			return false
-		}
+	counter, isCounter := current.parseCounter()
+	if !isCounter {
+		return false
 	}
 	step := m.increment
 	sum := counter + step.delta
@@ -116,4 +130,13 @@ func (m *mutation) modifyRecord(current record, next *record, response *pb.Respo
 	}
 	response.Counters = append(response.Counters, sum)
 	return true
+}
+
+// parseCounter takes an absent record as 0.
+func (r record) parseCounter() (counter int64, isCounter bool) {
+	if !r.isPresent() {
+		return 0, true
+	}
+	counter, err := strconv.ParseInt(string(r.value), 10, 64)
+	return counter, err == nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -27,6 +28,7 @@ import (
 type appliedReport struct {
 	Applied
 	store      *storage.Store
+	txns       *txntable.Applied
 	retryBytes int
 	// staging is nil unless the replica is preparing the children of a split.
 	staging *split.Staging
@@ -51,6 +53,9 @@ type applier struct {
 	frozenIndex atomic.Uint64
 	// visibleExpiry is LatestExpiry, raised before any reader can see the entry that raises it. It is zero until then.
 	visibleExpiry atomic.Int64
+
+	// publishedTxns is txns, for other tasks.
+	publishedTxns atomic.Pointer[txntable.Applied]
 
 	// next is the index of the next entry in the first of pending.
 	pending []raftgroup.Committed
@@ -77,6 +82,9 @@ func newApplier(r *Replica) *applier {
 	return a
 }
 
+// GetTxnTable returns the replica's locks and decisions, or nil if it has no store yet. Any task may call it.
+func (r *Replica) GetTxnTable() *txntable.Applied { return r.applier.publishedTxns.Load() }
+
 func (a *applier) enqueue(committed raftgroup.Committed) {
 	a.queue.Post(func() {
 		a.shared.Runtime.HitFailpoint("apply.before")
@@ -99,6 +107,8 @@ func (a *applier) install(store *storage.Store, state *State, released func()) {
 		a.releaseStore(true)
 		a.versions.Close()
 		a.appliedReport, a.retries = appliedReport{Applied: state.Applied, store: store}, state.Retries
+		a.txns = txntable.NewApplied(a.Txns)
+		a.publishedTxns.Store(a.txns)
 		a.changes, a.sealedRetryBytes = nil, a.retries.GetSize()
 		store.SetHooks(storage.Hooks{
 			OnDurable:    func(storage.Mark) { a.queue.Post(a.markActive) },
@@ -121,6 +131,7 @@ func (a *applier) startEvaluation(versions *versioncache.Namespace) kv.Base {
 		a.versions = versions
 	}
 	return kv.Base{
+		Txns:  a.txns.CloneTable(),
 		Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone(), RetryPool: a.shared.Budget.Retries,
 	}
 }
@@ -201,14 +212,16 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	}
 
 	if err := entry.ApplyEffects(func(effects []byte) error {
-		return cmp.Or(a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: logTime}), kv.CacheVersions(a.versions, effects))
+		return a.txns.ApplyEntry(entry.TxnChanges, id.Index, func() error {
+			return cmp.Or(a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: logTime}), kv.CacheVersions(a.versions, effects))
+		})
 	}); err != nil {
 		return err
 	}
 	if err := entry.ApplyResults(a.retries, logTime); err != nil {
 		return err
 	}
-	a.Entry, a.LogTime = id, logTime
+	a.Entry, a.LogTime, a.Txns = id, logTime, a.txns.GetTable()
 	a.LastVersion, a.LatestExpiry = max(a.LastVersion, entry.LastVersion), max(a.LatestExpiry, entry.LatestExpiry)
 
 	switch next := control.GetMembership(); {

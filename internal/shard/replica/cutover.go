@@ -131,6 +131,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	for index, child := range children {
 		if needed[index] {
 			state := &State{Applied: a.Applied, Retries: a.retries.Clone()}
+			state.Txns = a.Txns.CopyRange(child.Range())
 			state.Shard = child
 			states, encoders = append(states, state), append(encoders, state.newEncoder())
 			deferred = append(deferred, child)

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -23,6 +24,7 @@ type Capture struct {
 	Shard  *pb.Shard
 	Index  ids.Index
 	Export *storage.Export
+	Txns   *txntable.Table
 }
 
 // Fence pauses a leader's proposals, so that its state stays the shard's latest
@@ -64,7 +66,7 @@ func (a *applier) captureState(done func(Capture, error)) {
 		return
 	}
 	needsSeal := export.PrepareSeal(a.retries.GetSize())
-	done(Capture{Shard: a.Shard, Index: a.Entry.Index, Export: export}, nil)
+	done(Capture{Shard: a.Shard, Index: a.Entry.Index, Export: export, Txns: a.Txns}, nil)
 	if needsSeal { // after done, so that encoding the retry results does not lengthen the pause
 		export.Seal(a.beginSeal())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -66,6 +67,7 @@ type confirmedReads struct {
 type readJob struct {
 	replica *Replica
 	store   *storage.Store
+	txns    *txntable.Applied
 	reader  kv.Reader
 	// These are left for the Raft queue to end.
 	due, expired, failed     []Call
@@ -91,7 +93,7 @@ func (p *readPipeline) startJobs(class readClass) {
 func (p *readPipeline) startJob(calls []Call, now ids.Timestamp) {
 	l, class := p.leader, getReadClass(calls[0])
 	r, reads := l.replica, &p.classes[class]
-	job := &readJob{replica: r, store: r.applied.store, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now}}
+	job := &readJob{replica: r, store: r.applied.store, txns: r.applied.txns, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now}}
 	job.reader.LatestExpiry = r.applied.LatestExpiry
 	reads.jobCount++
 	r.shared.ReadSchedulers[class].Submit(&reads.flow, func() (isDone bool) {
@@ -123,7 +125,7 @@ func (p *readPipeline) finishJob(job *readJob) {
 }
 
 func (j *readJob) serveCalls(calls []Call) {
-	r := j.replica
+	r, txns := j.replica, j.txns.GetRevision()
 	snapshot, err := r.openSnapshot(j.store)
 	if errors.Is(err, errNotLeader) {
 		reroute(calls)
@@ -133,7 +135,7 @@ func (j *readJob) serveCalls(calls []Call) {
 		return
 	}
 	defer snapshot.Close()
-	snapshot.VisitsDeletions = true
+	snapshot.VisitsDeletions, j.reader.Locks = true, txns.GetTableAt(snapshot.Mark().Index)
 	j.reader.Source, j.reader.LogTime = snapshot, snapshot.Mark().LogTime
 	j.reader.LatestExpiry = max(j.reader.LatestExpiry, ids.Timestamp(r.applier.visibleExpiry.Load()))
 	j.reader.PinSource = func() uint64 { return r.shared.Engine.Pins.Add(snapshot, j.reader.Range) }

@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -25,6 +26,8 @@ type Applied struct {
 	Shard        *pb.Shard
 	// Split is the running split, else the last one of the shard or its parent.
 	Split *pb.Split
+	// Txns is immutable too, and may be nil.
+	Txns *txntable.Table
 }
 
 func (a *Applied) isFrozen() bool { return reshard.IsFrozen(a.Shard, a.Split) }
@@ -50,6 +53,7 @@ func (a *Applied) encode(retryTable []byte) []byte {
 		LatestExpiryMicros: int64(a.LatestExpiry),
 		Split:              a.Split,
 		RetryTable:         retryTable,
+		TxnTable:           a.Txns.Encode(),
 	}).MarshalVT() // cannot fail
 	return data
 }
@@ -98,6 +102,10 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode retry table: %w", err)
 	}
+	txns, err := txntable.Decode(stored.TxnTable)
+	if err != nil {
+		return nil, fmt.Errorf("decode applied state: %w", err)
+	}
 	return &State{
 		Applied: Applied{
 			Entry:        ids.EntryID{Term: ids.Term(stored.Term), Index: mark.Index},
@@ -106,6 +114,7 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 			LatestExpiry: ids.Timestamp(stored.LatestExpiryMicros),
 			Shard:        stored.Shard,
 			Split:        stored.Split,
+			Txns:         txns,
 		},
 		Retries: retries,
 	}, nil

@@ -124,10 +124,10 @@ func (r *Replica) prepareSplitVerification(
 	})
 }
 
-// startChecksum hashes every row at the applied index. It also finds all the
+// startChecksum hashes every row, lock and decision at the applied index. It also finds all the
 // damage that would later stop the replica from sending a snapshot.
 func (a *applier) startChecksum(id uint64) {
-	spans, store := a.Shard.Range().Spans(), a.store
+	spans, store, txns := a.Shard.Range().Spans(), a.store, a.Txns
 	check := func(snapshots []*storage.Snapshot, result *pb.Verification) error {
 		if err := store.VerifyFiles(spans); err != nil {
 			a.replica.handleStoreError(err)
@@ -146,6 +146,7 @@ func (a *applier) startChecksum(id uint64) {
 				return err
 			}
 		}
+		digest.Write(txns.Encode())
 		result.Digest = digest.Sum(nil)
 		return nil
 	}

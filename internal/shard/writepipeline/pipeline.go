@@ -191,7 +191,7 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 			}
 			outcome := &next.Outcomes[len(next.Calls)+count]
 			*outcome, err = p.evaluateWrite(&f.Writes[count])
-			next.conflictBytes += len(outcome.Response.GetCurrent().GetValue())
+			next.conflictBytes += len(outcome.Response.GetCurrent().GetValue()) + pb.CountRecordBytes(outcome.Response.GetRecords())
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
 		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {

@@ -1,0 +1,113 @@
+package splitkvv1
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+const (
+	// FingerprintBytes is the length of TxnRequest.ComputeFingerprint.
+	FingerprintBytes = 16
+	// TxnAttemptLifetime is the time from an attempt's start to its deadline.
+	TxnAttemptLifetime = 10 * time.Second
+)
+
+// NeedsCoordinator reports whether the transaction, which may be nil or invalid, spans partitions or has a get.
+func (r *TxnRequest) NeedsCoordinator() bool {
+	if len(r.GetMutations()) == 0 {
+		return false
+	}
+	firstKey := r.Mutations[0].GetKey()
+	isForeign := func(key []byte) bool {
+		return !bytes.Equal(key, firstKey) && !bytes.Equal(keys.Partition(key), keys.Partition(firstKey))
+	}
+	for _, mutation := range r.Mutations {
+		if mutation.GetKind() == Mutation_KIND_GET || isForeign(mutation.GetKey()) {
+			return true
+		}
+	}
+	for _, condition := range r.Conditions {
+		if isForeign(condition.GetKey()) {
+			return true
+		}
+	}
+	return false
+}
+
+// ComputeFingerprint returns the digest that ties an idempotency key to the transaction's operations.
+func (r *TxnRequest) ComputeFingerprint() []byte {
+	content, _ := (&TxnRequest{Conditions: r.Conditions, Mutations: r.Mutations}).MarshalVT() // cannot fail
+	digest := sha256.Sum256(content)
+	return digest[:FingerprintBytes:FingerprintBytes]
+}
+
+// GetFirstKey returns the key of the first mutation. A phase may have only conditions.
+func (r *TxnRequest) GetFirstKey() []byte {
+	if len(r.Mutations) == 0 {
+		return r.Conditions[0].GetKey()
+	}
+	return r.Mutations[0].GetKey()
+}
+
+// IsTxnStep reports whether the request is a step of two-phase commit, which only nodes may send.
+func (r *Request) IsTxnStep() bool { return r.Txn.GetPhase() != nil || r.Resolution != nil }
+
+// TxnAttemptID identifies a TxnAttempt.
+type TxnAttemptID struct{ High, Low uint64 }
+
+// Compare orders IDs as 128-bit numbers.
+func (id TxnAttemptID) Compare(other TxnAttemptID) int {
+	return cmp.Or(cmp.Compare(id.High, other.High), cmp.Compare(id.Low, other.Low))
+}
+
+// ID returns the attempt's ID, or zero if a is nil.
+func (a *TxnAttempt) ID() TxnAttemptID { return TxnAttemptID{a.GetIdHigh(), a.GetIdLow()} }
+
+// StartTime returns the coordinator's cluster time when the attempt began.
+func (a *TxnAttempt) StartTime() ids.Timestamp {
+	return ids.Timestamp(a.DeadlineMicros).Add(-TxnAttemptLifetime)
+}
+
+// ComparePriority is negative if a precedes other in the total order that prevents deadlocks.
+func (a *TxnAttempt) ComparePriority(other *TxnAttempt) int {
+	return cmp.Or(cmp.Compare(a.PriorityMicros, other.PriorityMicros), a.ID().Compare(other.ID()))
+}
+
+// IsLocked reports whether the request met a lock. f may be nil.
+func (f *Failure) IsLocked() bool { return len(f.GetLockHolders()) > 0 }
+
+// NewOversizedReadsFailure returns the failure of a transaction that passes MaxTxnReadBytes.
+func NewOversizedReadsFailure() *Failure {
+	return &Failure{
+		Reason:  Failure_REASON_INVALID,
+		Message: fmt.Sprintf("the keys and values that the transaction's gets return exceed %d bytes; use fewer keys", MaxTxnReadBytes),
+	}
+}
+
+// CountRecordBytes returns the size of the keys and values of records.
+func CountRecordBytes(records []*Record) (byteCount int) {
+	for _, record := range records {
+		byteCount += len(record.Key) + len(record.Value)
+	}
+	return byteCount
+}
+
+func (r *TxnResolution) getFirstKey() []byte {
+	if r.Kind == TxnResolution_KIND_RELEASE {
+		return r.Participant.GetKey()
+	}
+	return r.Attempt.GetHome()
+}
+
+func (r *TxnResolution) validate() error {
+	if r.Kind < TxnResolution_KIND_DECIDE || r.Kind > TxnResolution_KIND_FORGET || r.Attempt == nil {
+		return fmt.Errorf("resolution has unknown kind %v, or no attempt", r.Kind)
+	}
+	return cmp.Or(ValidateRecord(r.getFirstKey(), nil), validateNoUnknownField("TxnResolution", r.unknownFields))
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/node/transactions"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+const txnSweepInterval = time.Second
+
+// TxnStats describes a node's part in transactions across partitions.
+type TxnStats struct {
+	// Counters is live; read its fields with Load.
+	Counters *transactions.Counters
+	// Stats has the sums over the shards that the node leads.
+	txntable.Stats
+}
+
+func (n *Node) newTransactionService() *transactions.Service {
+	return transactions.New(transactions.Options{
+		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
+		FindTable: func(key []byte) *txntable.Applied {
+			if local := n.replicas.get(n.routes.Lookup(key).GetShard().ShardID()); local != nil && !local.View().IsFrozen {
+				return local.GetTxnTable()
+			}
+			return nil
+		},
+	})
+}
+
+// startTransactions returns the requests that need no coordinator.
+func (n *Node) startTransactions(requests []*pb.Request, responder gateway.Responder) []*pb.Request {
+	return n.gateway.Transactions.Coordinator.TakeRequests(requests, responder, n.directory.GetClusterVersion().Allows(ids.FeatureTransactions))
+}
+
+func (n *Node) visitLedTxnTables(visit func(*txntable.Table)) {
+	for _, r := range n.replicas.list() {
+		if view := r.View(); view.IsLeader && !view.IsFrozen {
+			visit(r.GetTxnTable().GetTable())
+		}
+	}
+}
+
+func (n *Node) sweepTxnTables() { n.visitLedTxnTables(n.gateway.Transactions.Sweeper.SweepTable) }
+
+// GetTxnStats returns the node's current TxnStats.
+func (n *Node) GetTxnStats() TxnStats {
+	sum := TxnStats{Counters: &n.gateway.Transactions.Counters}
+	n.visitLedTxnTables(func(table *txntable.Table) {
+		stats := table.GetStats()
+		sum.LockCount += stats.LockCount
+		sum.DecisionCount += stats.DecisionCount
+		sum.ByteCount += stats.ByteCount
+	})
+	return sum
+}

@@ -1,0 +1,232 @@
+package transactions
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// While a prepare waits for a lock, the home's part is checked at once, and then at intervals that double from
+// firstCheckInterval. Otherwise each of many buyers would take one free seat in turn, to find the other sold.
+const firstCheckInterval = 10 * time.Millisecond
+
+type attemptStage int
+
+const (
+	// stageTrying lasts until every prepare has answered without waiting for a lock.
+	stageTrying attemptStage = iota
+	// stageWaiting lasts until the blocked prepares have all applied, or one has failed.
+	stageWaiting
+	stageCommitting
+	stageReleasing
+)
+
+// attempt is one run of two-phase commit. It sends no prepare again unless the last one certainly had
+// no effect, and only one commit. The sender's queue owns it.
+type attempt struct {
+	*transaction
+	sender     *sender
+	descriptor *pb.TxnAttempt
+	stage      attemptStage
+
+	// prepared has the last response of each part. It is nil for the home, and for a prepare in flight.
+	prepared  []*pb.Response
+	readBytes int
+	// failed is the earliest known conflict, or a rejection that no retry can change.
+	failed               *pb.Response
+	failedOperationIndex int
+	// refusal is why a prepare did not run.
+	refusal *pb.Failure
+
+	// answer waits for reservationCount releases. See abortParts.
+	answer           *pb.Response
+	reservationCount int
+}
+
+func startAttempt(s *sender, t *transaction) {
+	a := &attempt{transaction: t, sender: s, prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
+		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
+		PriorityMicros: int64(t.priority), DeadlineMicros: int64(s.GetClusterTime().Add(pb.TxnAttemptLifetime)),
+	}}
+	for index := homeIndex + 1; index < len(t.parts); index++ {
+		a.sendPrepare(index)
+	}
+	a.advanceStage()
+}
+
+func (a *attempt) sendPhase(request *pb.Request, receive func(*pb.Response)) {
+	request.Txn.Phase.Attempt, request.RemainingMs = a.descriptor, a.deadline.GetRemainingMs(a.sender.Runtime.Elapsed())
+	a.sender.sendRequest(request, responseHandler{receive: receive})
+}
+
+func (a *attempt) sendPrepare(index int) {
+	a.prepared[index] = nil
+	prepare := a.newPhase(index, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, NoWait: a.stage == stageTrying})
+	a.sendPhase(&pb.Request{Txn: prepare}, func(response *pb.Response) { a.receivePrepared(index, response) })
+}
+
+func (a *attempt) receivePrepared(index int, response *pb.Response) {
+	a.prepared[index] = response
+	switch {
+	case a.stage == stageReleasing: // The prepare may have followed its release.
+		a.abortPart(index)
+		return
+	case isApplied(response):
+		if a.readBytes += pb.CountRecordBytes(response.Records); a.readBytes > pb.MaxTxnReadBytes {
+			response.Records = nil
+			a.recordFailure(index, newRejection(pb.NewOversizedReadsFailure()))
+		}
+	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID:
+		a.prepared[index] = &pb.Response{Outcome: response.Outcome} // Only the earliest conflict's record is kept.
+		a.recordFailure(index, response)
+	case !response.Failure.IsLocked():
+		a.refusal = cmp.Or(a.refusal, response.Failure, admission.ExpiredFailure) // never nil, or the attempt would commit
+	}
+	a.advanceStage()
+}
+
+func (a *attempt) recordFailure(index int, response *pb.Response) {
+	if operationIndex := a.findFailedOperation(index, response); a.failed == nil || operationIndex < a.failedOperationIndex {
+		a.failed, a.failedOperationIndex = response, operationIndex
+	}
+}
+
+func (a *attempt) advanceStage() {
+	isPending := slices.Contains(a.prepared[homeIndex+1:], nil)
+	switch {
+	case isPending && a.stage == stageTrying:
+	case a.failed != nil:
+		a.abortParts()
+		// The home logs the failure, so that it is final. If another attempt has committed, and so caused it, the home replays that.
+		a.sendCommit(a.describeFailure(a.failed, a.failedOperationIndex), a.setAnswer)
+	case a.refusal != nil || a.isExpired():
+		a.abortParts()
+		a.setAnswer(newRejection(cmp.Or(a.refusal, admission.ExpiredFailure)))
+	case isPending:
+	case slices.ContainsFunc(a.prepared, isLocked):
+		a.waitForLocks()
+	default:
+		a.stage = stageCommitting
+		a.sender.Runtime.HitFailpoint("txn.commit.before")
+		phase := a.mergeResults(a.prepared)
+		a.sendCommit(phase, func(response *pb.Response) { a.receiveCommitted(phase.Participants, response) })
+	}
+}
+
+func isLocked(response *pb.Response) bool { return response.GetFailure().IsLocked() }
+
+func (a *attempt) isExpired() bool { return a.sender.Runtime.Elapsed() > a.deadline.GetExpiry() }
+
+func (a *attempt) waitForLocks() {
+	a.stage = stageWaiting
+	for index, response := range a.prepared {
+		if isLocked(response) {
+			a.sendPrepare(index)
+		}
+	}
+	a.checkHome(firstCheckInterval)
+}
+
+func (a *attempt) checkHome(interval time.Duration) {
+	if a.stage != stageWaiting {
+		return
+	}
+	check := a.newPhase(homeIndex, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_CHECK, NoWait: true})
+	a.sendPhase(&pb.Request{Txn: check}, func(response *pb.Response) {
+		if response.Outcome != pb.Outcome_OUTCOME_CONFLICT {
+			a.sender.postAfter(interval, func() { a.checkHome(2 * interval) })
+		} else if a.stage == stageWaiting {
+			a.recordFailure(homeIndex, response)
+			a.advanceStage()
+		}
+	})
+}
+
+func (a *attempt) sendCommit(phase *pb.TxnPhase, receive func(*pb.Response)) {
+	phase.Kind = pb.TxnPhase_KIND_COMMIT
+	commit := a.newPhase(homeIndex, phase)
+	if !a.isReadOnly() {
+		commit.WriteId, commit.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
+	}
+	if len(commit.IdempotencyKey) > 0 {
+		phase.Fingerprint = a.txn.ComputeFingerprint()
+	}
+	a.sendPhase(&pb.Request{Txn: commit, Generation: a.generation}, receive)
+}
+
+func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *pb.Response) {
+	a.sender.Runtime.HitFailpoint("txn.commit.after")
+	if isApplied(response) && !response.Replayed {
+		a.sender.counters.Commits.Add(1)
+	}
+	switch {
+	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED && isApplied(response):
+		a.commitParts(participants, response.Version)
+	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
+		if a.abortParts(); !a.isExpired() {
+			a.sender.counters.Restarts.Add(1)
+			startAttempt(a.sender, a.transaction)
+			return
+		}
+	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && len(a.parts) > 1:
+		// The commit may yet apply, so even shared locks must stay until it has been decided.
+		a.sender.decideAttempt(a.descriptor, func(decided *pb.Response) {
+			if isApplied(decided) && decided.Version != 0 {
+				a.commitParts(participants, decided.Version)
+			} else if isApplied(decided) {
+				a.abortParts()
+			}
+		})
+	default: // The result, if it applied, is another attempt's, or needs no decision.
+		a.abortParts()
+	}
+	a.setAnswer(response)
+}
+
+func (a *attempt) commitParts(participants []*pb.TxnParticipant, version uint64) {
+	a.sender.finishDecision(&statepb.TxnDecision{Attempt: a.descriptor, CommitVersion: version, Participants: participants}, ignoreResponse)
+	for index := homeIndex + 1; index < len(a.parts); index++ {
+		if !a.parts[index].hasWrite {
+			a.abortPart(index)
+		}
+	}
+}
+
+// abortParts releases the locks of an attempt that can no longer commit. The answer waits for the release of each
+// reservation, because the counter that the caller's next transaction returns would otherwise include it.
+func (a *attempt) abortParts() {
+	a.stage = stageReleasing
+	for index := homeIndex + 1; index < len(a.parts); index++ {
+		a.abortPart(index)
+	}
+}
+
+func (a *attempt) abortPart(index int) {
+	response, done := a.prepared[index], ignoreResponse
+	if outcome := response.GetOutcome(); outcome == pb.Outcome_OUTCOME_CONFLICT || outcome == pb.Outcome_OUTCOME_REJECTED {
+		return
+	}
+	if len(response.GetParticipant().GetCounterKeys()) > 0 {
+		a.reservationCount++
+		done = func(*pb.Response) {
+			a.reservationCount--
+			a.setAnswer(a.answer)
+		}
+	}
+	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, nil).GetFirstKey()}, 0, done)
+}
+
+// setAnswer does nothing if response is nil.
+func (a *attempt) setAnswer(response *pb.Response) {
+	if a.answer = response; response == nil || a.reservationCount > 0 {
+		return
+	}
+	if a.answer = nil; response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && a.isReadOnly() {
+		response.Outcome = pb.Outcome_OUTCOME_REJECTED
+	}
+	a.respond(response)
+}

@@ -1,0 +1,98 @@
+package transactions
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// maxClaimWait keeps an abandoned lock from stopping the whole partition that its waiter has claimed.
+const maxClaimWait = 250 * time.Millisecond
+
+// claimTable prevents starvation. A hot counter or section always has some lock, so a request that
+// has been blocked twice claims its keys, and each later prepare of one waits once for it to finish.
+// Earlier prepares pass, so claims follow the same order as waits for locks, and close no cycle.
+// Only isEmpty is safe for concurrent use.
+type claimTable struct {
+	// claimants is keyed by user key, or by partition.
+	claimants map[string]*waitingCall
+	claims    map[*waitingCall]*claim
+	count     atomic.Int64
+}
+
+type claim struct {
+	names     []string
+	followers []*suspension
+}
+
+func (t *claimTable) isEmpty() bool { return t.count.Load() == 0 }
+
+// addClaims claims the keys of a transaction, and otherwise the partitions of holders.
+func (t *claimTable) addClaims(c *waitingCall, holders []*pb.LockHolder) {
+	if t.claims == nil {
+		t.claimants, t.claims = map[string]*waitingCall{}, map[*waitingCall]*claim{}
+	}
+	txn := c.Request.Txn
+	for _, holder := range holders {
+		if txn.GetPhase() == nil { // No attempt for which the call waits may wait for the call.
+			c.priority = max(c.priority, holder.Attempt.PriorityMicros)
+		}
+		if txn == nil {
+			t.addClaim(c, keys.Partition(holder.Participant.Key))
+		}
+	}
+	visitKeys(txn, func(key []byte) { t.addClaim(c, key) })
+}
+
+func (t *claimTable) addClaim(c *waitingCall, name []byte) {
+	if t.claimants[string(name)] != nil {
+		return
+	}
+	if t.claims[c] == nil {
+		t.claims[c] = &claim{}
+		t.count.Add(1)
+	}
+	t.claimants[string(name)], t.claims[c].names = c, append(t.claims[c].names, string(name))
+}
+
+// findClaimant returns a call for which prepare must wait, or nil.
+func (t *claimTable) findClaimant(prepare *pb.TxnRequest) (claimant *waitingCall) {
+	visitKeys(prepare, func(key []byte) {
+		for _, c := range [...]*waitingCall{t.claimants[string(key)], t.claimants[string(keys.Partition(key))]} {
+			if c != nil && c.priority < prepare.Phase.Attempt.PriorityMicros {
+				claimant = c
+			}
+		}
+	})
+	return claimant
+}
+
+func (t *claimTable) addFollower(claimant *waitingCall, follower *suspension) {
+	t.claims[claimant].followers = append(t.claims[claimant].followers, follower)
+}
+
+// removeClaimant ends the claims of c, if it has any, and returns the prepares that waited for it.
+func (t *claimTable) removeClaimant(c *waitingCall) []*suspension {
+	removed := t.claims[c]
+	if removed == nil {
+		return nil
+	}
+	for _, name := range removed.names {
+		delete(t.claimants, name)
+	}
+	delete(t.claims, c)
+	t.count.Add(-1)
+	return removed.followers
+}
+
+// visitKeys accepts a nil txn.
+func visitKeys(txn *pb.TxnRequest, visit func(key []byte)) {
+	for _, condition := range txn.GetConditions() {
+		visit(condition.Key)
+	}
+	for _, mutation := range txn.GetMutations() {
+		visit(mutation.Key)
+	}
+}

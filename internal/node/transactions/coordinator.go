@@ -1,0 +1,74 @@
+package transactions
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
+)
+
+var stepFromClient = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "request sets phase or resolution, which only nodes may send"}
+
+// Coordinator runs the transactions that its node receives from clients.
+type Coordinator struct {
+	sender  *sender
+	account *budget.Account
+}
+
+// transaction is one request of a client, which may take several attempts.
+type transaction struct {
+	plan
+	// generation is that of the client's route to the home.
+	generation uint64
+	deadline   admission.Deadline
+	priority   ids.Timestamp
+	respond    func(*pb.Response)
+}
+
+// TakeRequests returns those of a client's requests that go straight to their shards, and answers the others.
+// Unless isEnabled, that includes the transactions across partitions, which fail validation there.
+func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder, isEnabled bool) []*pb.Request {
+	isTaken := func(request *pb.Request) bool {
+		return request.IsTxnStep() || isEnabled && request.Txn.NeedsCoordinator()
+	}
+	firstIndex := slices.IndexFunc(requests, isTaken)
+	if firstIndex < 0 {
+		return requests
+	}
+	others := slices.Clip(requests[:firstIndex])
+	for _, request := range requests[firstIndex:] {
+		if !isTaken(request) {
+			others = append(others, request)
+		} else if failure := c.startTransaction(request, responder); failure != nil {
+			responder.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+		}
+	}
+	return others
+}
+
+func (c *Coordinator) startTransaction(request *pb.Request, responder Responder) *pb.Failure {
+	if request.IsTxnStep() {
+		return stepFromClient
+	}
+	if err := request.ValidateCoordinated(); err != nil {
+		return &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
+	}
+	t := &transaction{
+		plan: newPlan(request.Txn), generation: request.Generation, priority: c.sender.GetClusterTime(),
+		deadline: admission.NewDeadline(c.sender.Runtime.Elapsed(), request.RemainingMs),
+	}
+	byteCount := request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
+	if !c.account.HasRoom(0) {
+		return admission.FullFailure
+	}
+	c.account.Add(byteCount)
+	t.respond = func(response *pb.Response) {
+		c.account.Add(-byteCount)
+		response.Id, response.TxnState, response.ConflictIndex = request.Id, 0, 0
+		responder.Respond(response)
+	}
+	c.sender.queue.Post(func() { startAttempt(c.sender, t) })
+	return nil
+}

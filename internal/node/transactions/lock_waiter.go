@@ -1,0 +1,186 @@
+package transactions
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
+)
+
+var lockTimeout = &pb.Failure{
+	Reason: pb.Failure_REASON_OVERLOADED, Transient: true, Message: "a key stayed locked by unfinished transactions",
+}
+
+// Call is a request that a LockWaiter may take over.
+type Call struct {
+	Request  *pb.Request
+	Deadline admission.Deadline
+	// Origin is the responder with which the request was executed.
+	Origin Responder
+	// Respond and HasRoom stand for Origin from then on.
+	Respond func(*pb.Response)
+	HasRoom func() bool
+}
+
+// LockWaiter holds the requests that have met a lock on this node, and executes them again once it is gone.
+// It belongs to no replica, so a waiting request survives a split, a snapshot or a change of leader.
+//
+// Waits form no cycle. A request without locks may wait for any attempt. An attempt waits
+// for earlier ones, and aborts the later ones that block it (wound-wait).
+type LockWaiter struct {
+	sender   *sender
+	account  *budget.Account
+	blockers map[holderKey]*blocker
+	claims   claimTable
+	// prepares has the waiting prepares, so that an abort can end them. prepareCount is its length.
+	prepares     map[holderKey]*waitingCall
+	prepareCount atomic.Int64
+}
+
+type waitingCall struct {
+	Call
+	// priority is that of the call's attempt, or else the time of its arrival.
+	priority int64
+	// timeoutOutcome is unknown for a write in doubt.
+	timeoutOutcome pb.Outcome
+	// suspension is nil while the request is executing, and once it has been answered.
+	suspension *suspension
+	// blockedCount is how often the request has met a lock.
+	blockedCount int
+	isCanceled   bool
+	cancelTimer  func()
+}
+
+// suspension is one wait of a call, which ends after remainingCount events.
+type suspension struct {
+	call           *waitingCall // nil once the wait has ended
+	remainingCount int
+}
+
+func newLockWaiter(s *sender) *LockWaiter {
+	return &LockWaiter{sender: s, account: s.Queues.NewAccount(), blockers: map[holderKey]*blocker{}, prepares: map[holderKey]*waitingCall{}}
+}
+
+// TakeLockedCall takes the response of a call that has met a lock, and reports whether the waiter will answer it.
+func (w *LockWaiter) TakeLockedCall(call Call, locked *pb.Response) bool {
+	if call.Request.Txn.GetPhase().GetNoWait() || w.sender.hasSent(call.Origin) {
+		return false
+	}
+	w.sender.queue.Post(func() { w.receiveResponse(w.addCall(call), locked) })
+	return true
+}
+
+// TakeStep sees each step of two-phase commit before it is executed, and reports whether the waiter will answer it.
+func (w *LockWaiter) TakeStep(call Call) bool {
+	if release := call.Request.Resolution; release.GetParticipant() != nil && release.CommitVersion == 0 && w.prepareCount.Load() > 0 {
+		w.sender.queue.Post(func() { w.cancelCall(w.prepares[holderKey{release.Attempt.ID(), string(release.Participant.Key)}]) })
+	}
+	if !isPrepare(call.Request) || w.claims.isEmpty() || w.sender.hasSent(call.Origin) {
+		return false
+	}
+	w.sender.queue.Post(func() {
+		waiting := w.addCall(call)
+		if claimant := w.claims.findClaimant(call.Request.Txn); claimant != nil {
+			held := []*suspension{waiting.suspend(1)}
+			w.claims.addFollower(claimant, held[0])
+			w.sender.postAfter(maxClaimWait, func() { w.resumeCalls(held) })
+		} else {
+			w.executeCall(waiting)
+		}
+	})
+	return true
+}
+
+func isPrepare(request *pb.Request) bool {
+	return request.Txn.GetPhase().GetKind() == pb.TxnPhase_KIND_PREPARE
+}
+
+func getPrepareKey(prepare *pb.TxnRequest) holderKey {
+	return holderKey{prepare.Phase.Attempt.ID(), string(prepare.GetFirstKey())}
+}
+
+func (c *Call) getByteCount() int { return c.Request.EstimateBytes() + admission.RequestOverheadBytes }
+
+func (w *LockWaiter) addCall(call Call) *waitingCall {
+	c := &waitingCall{Call: call, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED, isCanceled: !w.account.HasRoom(0)}
+	c.priority = cmp.Or(call.Request.Txn.GetPhase().GetAttempt().GetPriorityMicros(), int64(w.sender.GetClusterTime()))
+	c.cancelTimer = w.sender.postAfter(call.Deadline.GetExpiry()-w.sender.Runtime.Elapsed(), func() { w.cancelCall(c) })
+	if w.account.Add(c.getByteCount()); isPrepare(call.Request) {
+		w.prepares[getPrepareKey(call.Request.Txn)] = c
+		w.prepareCount.Store(int64(len(w.prepares)))
+	}
+	return c
+}
+
+func (c *waitingCall) suspend(eventCount int) *suspension {
+	c.suspension = &suspension{c, eventCount}
+	return c.suspension
+}
+
+func (c *waitingCall) endSuspension() { c.suspension.call, c.suspension = nil, nil }
+
+// cancelCall ends c, which may be nil, unless it is executing and meets no further lock.
+func (w *LockWaiter) cancelCall(c *waitingCall) {
+	if c == nil {
+		return
+	}
+	if c.isCanceled = true; c.suspension != nil {
+		c.endSuspension()
+		w.finishCall(c, &pb.Response{Outcome: c.timeoutOutcome, Failure: lockTimeout})
+	}
+}
+
+func (w *LockWaiter) finishCall(c *waitingCall, response *pb.Response) {
+	c.cancelTimer()
+	if w.account.Add(-c.getByteCount()); isPrepare(c.Request) {
+		delete(w.prepares, getPrepareKey(c.Request.Txn))
+		w.prepareCount.Store(int64(len(w.prepares)))
+	}
+	w.resumeCalls(w.claims.removeClaimant(c))
+	c.Respond(response)
+}
+
+// resumeCalls counts one event for each of suspensions. The calls whose waits end run in the order of their priorities.
+func (w *LockWaiter) resumeCalls(suspensions []*suspension) {
+	var resumed []*waitingCall
+	for _, s := range suspensions {
+		if s.remainingCount--; s.remainingCount == 0 && s.call != nil {
+			resumed = append(resumed, s.call)
+			s.call.endSuspension()
+		}
+	}
+	slices.SortStableFunc(resumed, func(a, b *waitingCall) int { return cmp.Compare(a.priority, b.priority) })
+	for _, c := range resumed {
+		w.executeCall(c)
+	}
+}
+
+func (w *LockWaiter) executeCall(c *waitingCall) {
+	request := &pb.Request{RemainingMs: c.Deadline.GetRemainingMs(w.sender.Runtime.Elapsed())}
+	request.CopyOperation(c.Request)
+	w.sender.sendRequest(request, responseHandler{func(response *pb.Response) { w.receiveResponse(c, response) }, c.HasRoom})
+}
+
+func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
+	if !isLocked(response) || c.Request.Txn.GetPhase().GetNoWait() {
+		w.finishCall(c, response)
+		return
+	}
+	holders := response.Failure.LockHolders
+	if c.blockedCount++; c.blockedCount == 1 {
+		w.sender.counters.LockWaits.Add(1)
+	} else {
+		w.claims.addClaims(c, holders)
+	}
+	c.timeoutOutcome = max(c.timeoutOutcome, response.Outcome)
+	waiting := c.suspend(len(holders))
+	for _, holder := range holders {
+		w.awaitRelease(holder, waiting)
+	}
+	if c.isCanceled { // Its blockers are still resolved, so that its retry succeeds.
+		w.cancelCall(c)
+	}
+}

@@ -1,0 +1,72 @@
+package transactions
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+)
+
+// sender is a task queue whose tasks' requests leave in one batch. Only those tasks may send.
+type sender struct {
+	Options
+	counters *Counters
+	queue    *env.Queue
+	requests []*pb.Request
+	handlers []responseHandler
+}
+
+type responseHandler struct {
+	// receive runs on the queue.
+	receive func(*pb.Response)
+	// hasRoom, if set, reports from any task whether the response of a read may be built.
+	hasRoom func() bool
+}
+
+// batchResponder indexes handlers by request ID.
+type batchResponder struct {
+	queue    *env.Queue
+	handlers []responseHandler
+}
+
+func newSender(options Options, counters *Counters) *sender {
+	s := &sender{Options: options, counters: counters}
+	s.queue = env.NewBatchQueue(options.Runtime, s.flushRequests)
+	return s
+}
+
+func (s *sender) sendRequest(request *pb.Request, handler responseHandler) {
+	request.Id = uint64(len(s.requests))
+	s.requests, s.handlers = append(s.requests, request), append(s.handlers, handler)
+}
+
+func (s *sender) flushRequests() {
+	if len(s.requests) > 0 {
+		s.Execute(s.requests, &batchResponder{s.queue, s.handlers})
+		s.requests, s.handlers = nil, nil
+	}
+}
+
+func (s *sender) postAfter(delay time.Duration, task func()) (cancel func()) {
+	return s.Runtime.After(delay, func() { s.queue.Post(task) })
+}
+
+// hasSent reports whether responder is that of one of the sender's batches.
+func (s *sender) hasSent(responder Responder) bool {
+	batch, isBatch := responder.(*batchResponder)
+	return isBatch && batch.queue == s.queue
+}
+
+func (b *batchResponder) Respond(response *pb.Response) {
+	b.queue.Post(func() {
+		receive := b.handlers[response.Id].receive
+		b.handlers[response.Id] = responseHandler{} // A slow request must not retain the others of its batch.
+		receive(response)
+	})
+}
+
+// HasRoom implements gateway.BoundedResponder.
+func (b *batchResponder) HasRoom(requestID uint64, _ int) bool {
+	hasRoom := b.handlers[requestID].hasRoom
+	return hasRoom == nil || hasRoom()
+}

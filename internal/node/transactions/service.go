@@ -1,0 +1,77 @@
+// Package transactions runs two-phase commit for the transactions that span partitions.
+//
+// A transaction's home is the partition of its first mutation. The node that received it coordinates:
+//
+//	prepare  all other partitions, side by side, evaluate their parts and lock their keys
+//	commit   the home evaluates and writes its part, and logs the decision; the caller is answered
+//	release  the other partitions write their records and unlock
+//	forget   the home drops the decision
+//
+// Each step is a request for one key, so splits, moves and elections need no handling here.
+// A coordinator keeps nothing that others need: any node can make the home decide an
+// attempt, which aborts it unless it has committed, and then release its locks.
+// A LockWaiter does so for the requests that meet a lock, and a Sweeper for the rest.
+package transactions
+
+import (
+	"sync/atomic"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+// Responder receives responses, from any task. Respond must not block.
+type Responder = interface {
+	Respond(*pb.Response)
+}
+
+// Options connects a Service to its node.
+type Options struct {
+	Runtime env.Runtime
+	// Queues is the memory for running transactions, and for the requests that wait for locks.
+	Queues *budget.Pool
+	// Execute takes each request to its shard, and answers it exactly once.
+	Execute func([]*pb.Request, Responder)
+	// GetClusterTime affects only how soon locks and decisions are removed, and who goes first.
+	GetClusterTime func() ids.Timestamp
+	// FindTable returns the table of the local replica that owns key, or nil.
+	FindTable func(key []byte) *txntable.Applied
+}
+
+// Counters are cumulative.
+type Counters struct {
+	// Commits counts the transactions that this node coordinated and that applied. Restarts counts their aborted attempts.
+	Commits, Restarts atomic.Int64
+	// LockWaits counts the requests that waited for a lock.
+	LockWaits atomic.Int64
+	// Recoveries counts the intents and decisions that this node finished for their coordinators.
+	Recoveries atomic.Int64
+}
+
+// Service is a node's part in transactions. All its parts are safe for concurrent use.
+type Service struct {
+	Coordinator *Coordinator
+	LockWaiter  *LockWaiter
+	Sweeper     *Sweeper
+	Counters    Counters
+}
+
+// New returns a Service.
+func New(options Options) *Service {
+	s := &Service{}
+	s.Coordinator = &Coordinator{sender: newSender(options, &s.Counters), account: options.Queues.NewAccount()}
+	s.LockWaiter = newLockWaiter(newSender(options, &s.Counters))
+	s.Sweeper = &Sweeper{sender: newSender(options, &s.Counters), running: map[holderKey]bool{}}
+	return s
+}
+
+func newRejection(failure *pb.Failure) *pb.Response {
+	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}
+}
+
+func isApplied(response *pb.Response) bool {
+	return response.GetOutcome() == pb.Outcome_OUTCOME_APPLIED
+}

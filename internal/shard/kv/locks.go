@@ -1,0 +1,87 @@
+package kv
+
+import (
+	"bytes"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+// A request that meets a lock is not evaluated. Its failure names the lock holders, and its node sends it again once they are gone.
+
+// checkTxnLocks returns nil if no lock blocks write. The mutations that have reservations are exempt.
+func (e *Evaluator) checkTxnLocks(write *Write, reservations map[int]*statepb.TxnLock) *pb.Failure {
+	if !e.txns.HasLocks() {
+		return nil
+	}
+	var blockers txntable.Blockers
+	for index := range write.conditions {
+		e.txns.AddReadBlockers(&blockers, write.conditions[index].key, e.entry.LogTime)
+	}
+	for index := range write.mutations {
+		if m := &write.mutations[index]; m.kind == pb.Mutation_KIND_GET {
+			e.txns.AddReadBlockers(&blockers, m.key, e.entry.LogTime)
+		} else if reservations[index] == nil {
+			e.txns.AddWriteBlockers(&blockers, m.key)
+		}
+	}
+	return blockers.NewFailure()
+}
+
+func (e *Evaluator) refuseLockedLoad(load *pb.LoadRequest, response *pb.Response) bool {
+	if !e.txns.HasLocks() {
+		return false
+	}
+	var blockers txntable.Blockers
+	for _, loaded := range load.ListRecords() {
+		e.txns.AddWriteBlockers(&blockers, loaded.Key)
+	}
+	if len(blockers) > 0 {
+		setRejection(blockers.NewFailure(), response)
+	}
+	return len(blockers) > 0
+}
+
+// isLocked reports whether the record must stay stored even if it has expired.
+func (e *Evaluator) isLocked(userKey []byte) bool { return e.txns.IsLocked(userKey) }
+
+// lockedError ends a read that has met a lock.
+type lockedError struct{ txntable.Blockers }
+
+func (lockedError) Error() string { return "record is locked" }
+
+func convertBlockers(blockers txntable.Blockers) error {
+	if len(blockers) == 0 {
+		return nil
+	}
+	return lockedError{blockers}
+}
+
+func (r *Reader) checkKeyLocks(userKeys [][]byte) error {
+	if !r.Locks.HasLocks() {
+		return nil
+	}
+	var blockers txntable.Blockers
+	for _, key := range userKeys {
+		r.Locks.AddReadBlockers(&blockers, key, r.LogTime)
+	}
+	return convertBlockers(blockers)
+}
+
+// checkPartitionLocks covers the later requests that read a pinned snapshot, which cannot wait for a release.
+func (r *Reader) checkPartitionLocks(key []byte) error {
+	partition := keys.Partition(key)
+	_, blockers := r.Locks.FindScanBlockers(keys.Range{Start: partition, End: keys.PrefixEnd(partition)}, r.LogTime)
+	return convertBlockers(blockers)
+}
+
+// trimLockedRange returns the part of scanned before the first partition in which a lock blocks it.
+func (r *Reader) trimLockedRange(scanned keys.Range) (keys.Range, error) {
+	partition, blockers := r.Locks.FindScanBlockers(scanned, r.LogTime)
+	if bytes.Compare(partition, scanned.Start) > 0 {
+		return keys.Range{Start: scanned.Start, End: partition}, nil
+	}
+	return scanned, convertBlockers(blockers)
+}

@@ -1,0 +1,227 @@
+package kv
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+// A transaction across partitions first prepares every partition but its home. Its commit is then an ordinary
+// transaction of the home, with the caller's write ID and idempotency key, which also logs the decision.
+// So the rules that make one write exactly-once let at most one attempt commit, and keep the whole result.
+
+const (
+	// maxTxnTableBytes bounds what each flush stores and each split divides. One large intent can pass it.
+	maxTxnTableBytes = 32 << 20
+	// pendingVersion stands for the commit's version in the records that a get returns after the transaction's own write.
+	pendingVersion = math.MaxUint64
+)
+
+var (
+	attemptAborted = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Transient: true,
+		Message: "the transaction was aborted in favor of an earlier one, or because it held its locks for too long",
+	}
+	txnTableFull = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Transient: true, RetryDelayMs: 100,
+		Message: "the shard holds too many locks and decisions of unfinished transactions",
+	}
+)
+
+// evaluatePhase takes a write whose operands are complete.
+func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
+	phase := write.phase
+	if failed := phase.Prepared; failed != nil && failed.Outcome != pb.Outcome_OUTCOME_APPLIED {
+		if e.stagePhase(write, response); response.Outcome != pb.Outcome_OUTCOME_CONFLICT || response.ConflictIndex >= phase.PrecedingCount {
+			*response = pb.Response{Outcome: failed.Outcome, Current: failed.Current, Failure: failed.Failure}
+		}
+		return
+	}
+	if failure := e.checkAttempt(write); failure != nil {
+		if setRejection(failure, response); failure == attemptAborted {
+			response.TxnState = pb.TxnState_TXN_STATE_ABORTED
+		}
+		return
+	}
+	reservations := e.stagePhase(write, response)
+	switch {
+	case response.Outcome != pb.Outcome_OUTCOME_APPLIED:
+	case phase.Kind == pb.TxnPhase_KIND_PREPARE:
+		e.lockStaged(write, reservations, response)
+	case phase.Kind == pb.TxnPhase_KIND_COMMIT:
+		e.commitStaged(write, reservations, response)
+	}
+}
+
+func (e *Evaluator) checkAttempt(write *Write) *pb.Failure {
+	attempt := write.phase.Attempt
+	switch deadline := ids.Timestamp(attempt.DeadlineMicros); {
+	// An abort is forgotten once log time has passed the deadline, so a distant one would keep it in the table.
+	case deadline < e.entry.LogTime || deadline > e.ttlBase.Add(pb.TxnAttemptLifetime+deadlineSlack),
+		e.txns.FindDecision(attempt.ID()) != nil,
+		e.txns.FindIntent(write.getFirstKey(), attempt.ID()) != nil:
+		return attemptAborted
+	case e.txns.GetStats().ByteCount >= maxTxnTableBytes:
+		return txnTableFull
+	}
+	return nil
+}
+
+func (w *Write) getFirstKey() []byte {
+	if len(w.mutations) == 0 {
+		return w.conditions[0].key
+	}
+	return w.mutations[0].key
+}
+
+// stagePhase is stageMutations with the rules of locks. It returns the reservations, by the index of their mutations.
+func (e *Evaluator) stagePhase(write *Write, response *pb.Response) (reservations map[int]*statepb.TxnLock) {
+	reservations = e.findReservations(write)
+	if failure := e.checkTxnLocks(write, reservations); failure != nil {
+		setRejection(failure, response)
+		return nil
+	}
+	if response.ConflictIndex = uint32(e.stageMutations(write, pendingVersion, response)); response.Outcome != pb.Outcome_OUTCOME_APPLIED {
+		return nil
+	}
+	if pb.CountRecordBytes(response.Records)+pb.CountRecordBytes(write.phase.Prepared.GetRecords()) > pb.MaxTxnReadBytes {
+		setRejection(pb.NewOversizedReadsFailure(), response)
+		return nil
+	}
+	counters := response.Counters
+	for index := range write.mutations {
+		// A caller that has heard a commit expects its increment in the next result, although its release may be late.
+		if lock := reservations[index]; lock != nil {
+			counters[0] += e.txns.SumReservations(lock.Key)
+			lock.Value = strconv.AppendInt(nil, counters[0], 10)
+		}
+		if write.mutations[index].increment != nil {
+			counters = counters[1:]
+		}
+	}
+	return reservations
+}
+
+// findReservations returns a lock for each increment that may share its key with those of other attempts now.
+// It must have a bound, be the only operation on its key, and involve no TTL.
+func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statepb.TxnLock) {
+	if write.phase.Kind == pb.TxnPhase_KIND_COMMIT && write.phase.MinVersion == 0 {
+		return nil // A transaction in one partition returns exact counters.
+	}
+	operandIndex := len(write.conditions) - 1
+	for index := range write.mutations {
+		m := &write.mutations[index]
+		if m.readsRecord() {
+			operandIndex++
+		}
+		if m.increment == nil || m.increment.min == nil && m.increment.max == nil || m.ttlMs != 0 || write.countOperations(m.hashedKey) > 1 {
+			continue
+		}
+		current := e.getRecord(m.hashedKey, &write.operands[operandIndex])
+		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.increment.delta, Min: m.increment.min, Max: m.increment.max}
+		if value, isCounter := current.parseCounter(); isCounter && current.expiry == 0 && e.txns.CanReserve(lock, value) {
+			if reservations == nil {
+				reservations = map[int]*statepb.TxnLock{}
+			}
+			reservations[index] = lock
+		}
+	}
+	return reservations
+}
+
+func (w *Write) countOperations(key hashedKey) (count int) {
+	for index := range w.conditions {
+		if w.conditions[index].equals(key) {
+			count++
+		}
+	}
+	for index := range w.mutations {
+		if w.mutations[index].equals(key) {
+			count++
+		}
+	}
+	return count
+}
+
+// lockStaged logs the intent of a prepare.
+func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLock, response *pb.Response) {
+	intent := &statepb.TxnIntent{Attempt: write.phase.Attempt, Version: uint64(e.assignVersion())}
+	addLock := func(key []byte, mode statepb.TxnLock_Mode, value []byte, expiry ids.Timestamp) {
+		if !slices.ContainsFunc(intent.Locks, func(lock *statepb.TxnLock) bool { return bytes.Equal(lock.Key, key) }) {
+			intent.Locks = append(intent.Locks, &statepb.TxnLock{Key: key, Mode: mode, Value: value, ExpiresAtMicros: int64(expiry)})
+		}
+	}
+	for index, staged := range slices.Backward(e.staged) { // A key's last write counts.
+		switch m := &write.mutations[index]; {
+		case m.kind == pb.Mutation_KIND_GET:
+		case reservations[index] != nil:
+			intent.Locks = append(intent.Locks, reservations[index])
+		case staged.isPresent():
+			addLock(m.key, statepb.TxnLock_MODE_PUT, staged.value, staged.expiry)
+			// The leader of the release must know that writes which follow it depend on the time.
+			e.entry.LatestExpiry = max(e.entry.LatestExpiry, staged.expiry)
+		default:
+			addLock(m.key, statepb.TxnLock_MODE_DELETE, nil, 0)
+		}
+	}
+	for index, key := range write.listOperandKeys() {
+		addLock(key.key, statepb.TxnLock_MODE_SHARED, nil, e.getRecord(key, &write.operands[index]).expiry)
+	}
+	e.logTxnChange(&statepb.TxnChange{Intent: intent})
+	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
+}
+
+// commitStaged writes the home's records, and logs the decision.
+func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.TxnLock, response *pb.Response) {
+	phase := write.phase
+	version := max(e.assignVersion(), ids.Version(phase.MinVersion))
+	e.entry.LastVersion, response.Version = version, uint64(version)
+	for index, staged := range e.staged {
+		if m := &write.mutations[index]; m.kind != pb.Mutation_KIND_GET {
+			if lock := reservations[index]; lock != nil && !bytes.Equal(lock.Value, staged.value) {
+				staged.version = e.assignVersion() // see commitLock
+			} else if staged.isPresent() {
+				staged.version = version
+			}
+			e.putRecord(m.hashedKey, staged)
+		}
+	}
+	// Shared locks need no decision: a commit releases them as an abort does.
+	if len(phase.Participants) > 0 {
+		e.logTxnChange(&statepb.TxnChange{
+			Decision: &statepb.TxnDecision{Attempt: phase.Attempt, CommitVersion: uint64(version), Participants: phase.Participants},
+		})
+	}
+	response.Counters = insertElements(response.Counters, phase.Prepared.GetCounters(), phase.CounterIndexes)
+	response.Records = insertElements(response.Records, phase.Prepared.GetRecords(), phase.RecordIndexes)
+	for index, read := range response.Records {
+		if read.Version == pendingVersion { // The request may own read.
+			response.Records[index] = record{version, ids.Timestamp(read.ExpiresAtMicros), read.Value}.toProto(read.Key)
+		}
+	}
+}
+
+func insertElements[T any](list, elements []T, ascendingIndexes []uint32) []T {
+	for position, index := range ascendingIndexes {
+		list = slices.Insert(list, int(index), elements[position])
+	}
+	return list
+}
+
+// reportCommit tells a coordinator whether the applied result, which may be a stored one, is that of its own attempt.
+func (e *Evaluator) reportCommit(attempt *pb.TxnAttempt, response *pb.Response) {
+	if e.txns.FindDecision(attempt.ID()).GetCommitVersion() != 0 {
+		response.TxnState = pb.TxnState_TXN_STATE_COMMITTED
+	}
+}
+
+func (e *Evaluator) logTxnChange(change *statepb.TxnChange) {
+	e.txns.ApplyChange(change)
+	e.entry.addTxnChange(change)
+}

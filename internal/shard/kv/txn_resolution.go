@@ -1,0 +1,88 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+func (e *Evaluator) evaluateResolution(write *Write, response *pb.Response) {
+	resolution := write.request.Resolution
+	attempt := resolution.Attempt
+	response.Outcome = pb.Outcome_OUTCOME_APPLIED
+	switch resolution.Kind {
+	case pb.TxnResolution_KIND_DECIDE:
+		decision := e.txns.FindDecision(attempt.ID())
+		if decision == nil && e.isBeforeDeadline(attempt) {
+			e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: attempt}})
+		}
+		response.Version = decision.GetCommitVersion()
+	case pb.TxnResolution_KIND_RELEASE:
+		e.releaseIntent(write, response)
+	default:
+		// An abort must outlast every commit that it could have to refuse.
+		if decision := e.txns.FindDecision(attempt.ID()); decision != nil && (decision.CommitVersion != 0 || !e.isBeforeDeadline(attempt)) {
+			e.logTxnChange(&statepb.TxnChange{Forget: txntable.NewReference(attempt, nil)})
+		}
+	}
+}
+
+func (e *Evaluator) isBeforeDeadline(attempt *pb.TxnAttempt) bool {
+	return e.entry.LogTime <= ids.Timestamp(attempt.DeadlineMicros)
+}
+
+func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
+	release := write.request.Resolution
+	intent := e.txns.FindIntent(release.Participant.Key, release.Attempt.ID())
+	if intent == nil {
+		return
+	}
+	if isCommitted(intent, release.CommitVersion) {
+		counterKeys := release.Participant.CounterKeys[:len(write.operands)]
+		if !slices.EqualFunc(counterKeys, txntable.DescribeHolder(intent).Participant.CounterKeys, bytes.Equal) {
+			setRejection(staleOperands, response)
+			return
+		}
+		operands := write.operands
+		for _, lock := range intent.Locks {
+			var current record
+			key := hashKey(lock.Key)
+			if lock.Mode == statepb.TxnLock_MODE_RESERVED {
+				current, operands = e.getRecord(key, &operands[0]), operands[1:]
+			}
+			if lock.Mode != statepb.TxnLock_MODE_SHARED {
+				e.putRecord(key, commitLock(lock, current, ids.Version(release.CommitVersion), &e.entry.LastVersion))
+			}
+		}
+	}
+	e.logTxnChange(&statepb.TxnChange{Release: txntable.NewReference(intent.Attempt, release.Participant.Key)})
+}
+
+// isCommitted is false for the intent of a prepare that was repeated after its release, which has raised the shard's last version.
+func isCommitted(intent *statepb.TxnIntent, commitVersion uint64) bool {
+	return intent.Version <= commitVersion
+}
+
+// commitLock returns the record that a lock other than a shared one leaves, and raises lastVersion. Only a reservation reads current.
+func commitLock(lock *statepb.TxnLock, current record, version ids.Version, lastVersion *ids.Version) record {
+	*lastVersion = max(*lastVersion, version)
+	switch lock.Mode {
+	case statepb.TxnLock_MODE_PUT:
+		return record{version, ids.Timestamp(lock.ExpiresAtMicros), lock.Value}
+	case statepb.TxnLock_MODE_RESERVED:
+		counter, _ := current.parseCounter() // Only increments have changed it since the prepare.
+		value := strconv.AppendInt(nil, counter+lock.Delta, 10)
+		// The caller takes the commit's version to stand for the value that it was told.
+		if current.version >= version || !bytes.Equal(value, lock.Value) {
+			version = ids.Version(pb.GetNextVersion(uint64(*lastVersion)))
+			*lastVersion = version
+		}
+		return record{version: version, value: value}
+	}
+	return record{}
+}

@@ -1,0 +1,89 @@
+package txntable
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// maxBlockerCount bounds the intents that one request waits for at a time.
+const maxBlockerCount = 64
+
+// Blockers lists, without duplicates, some of the intents whose locks a request has met.
+type Blockers []*statepb.TxnIntent
+
+func (b *Blockers) addIntent(intent *statepb.TxnIntent) (hasRoom bool) {
+	if len(*b) < maxBlockerCount && !slices.Contains(*b, intent) {
+		*b = append(*b, intent)
+	}
+	return len(*b) < maxBlockerCount
+}
+
+// NewFailure returns nil if b is empty.
+func (b Blockers) NewFailure() *pb.Failure {
+	if len(b) == 0 {
+		return nil
+	}
+	failure := &pb.Failure{}
+	for _, intent := range b {
+		failure.LockHolders = append(failure.LockHolders, DescribeHolder(intent))
+	}
+	return failure
+}
+
+// DescribeHolder returns what any node needs to resolve intent.
+func DescribeHolder(intent *statepb.TxnIntent) *pb.LockHolder {
+	participant := &pb.TxnParticipant{Key: intent.Locks[0].Key}
+	for _, lock := range intent.Locks {
+		if lock.Mode == statepb.TxnLock_MODE_RESERVED {
+			participant.CounterKeys = append(participant.CounterKeys, lock.Key)
+		}
+	}
+	return &pb.LockHolder{Attempt: intent.Attempt, Participant: participant}
+}
+
+// blocksRead is true of a shared lock once its record is due to expire. Its attempt
+// may yet commit on the condition that the record exists, so nobody may see it absent before.
+func (l HeldLock) blocksRead(logTime ids.Timestamp) bool {
+	return l.Mode != statepb.TxnLock_MODE_SHARED || l.ExpiresAtMicros != 0 && ids.Timestamp(l.ExpiresAtMicros) <= logTime
+}
+
+// IsLocked reports whether key has a lock of any mode.
+func (t *Table) IsLocked(key []byte) (isLocked bool) {
+	t.VisitLocks(key, func(lock HeldLock) bool {
+		isLocked = bytes.Equal(lock.Key, key)
+		return false
+	})
+	return isLocked
+}
+
+// AddWriteBlockers adds the intents that keep key from being written.
+func (t *Table) AddWriteBlockers(blockers *Blockers, key []byte) {
+	t.VisitLocks(key, func(lock HeldLock) bool { return bytes.Equal(lock.Key, key) && blockers.addIntent(lock.Intent) })
+}
+
+// AddReadBlockers adds the intents that keep key from being read at logTime.
+func (t *Table) AddReadBlockers(blockers *Blockers, key []byte, logTime ids.Timestamp) {
+	t.VisitLocks(key, func(lock HeldLock) bool {
+		return bytes.Equal(lock.Key, key) && (!lock.blocksRead(logTime) || blockers.addIntent(lock.Intent))
+	})
+}
+
+// FindScanBlockers returns the first partition in which keyRange cannot be read at logTime, and its intents that cause this.
+func (t *Table) FindScanBlockers(keyRange keys.Range, logTime ids.Timestamp) (partition []byte, blockers Blockers) {
+	t.VisitLocks(keyRange.Start, func(lock HeldLock) bool {
+		if !keyRange.Contains(lock.Key) || partition != nil && !bytes.Equal(keys.Partition(lock.Key), partition) {
+			return false
+		}
+		if !lock.blocksRead(logTime) {
+			return true
+		}
+		partition = keys.Partition(lock.Key)
+		return blockers.addIntent(lock.Intent)
+	})
+	return partition, blockers
+}

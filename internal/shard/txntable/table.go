@@ -1,0 +1,228 @@
+// Package txntable holds one shard's share of the transactions that span partitions:
+// the intents that its partitions have prepared, with their locks, and the decisions of
+// the attempts whose home it owns.
+//
+// Both usually last a few milliseconds. As rows, each would cost a write, a deletion and
+// their compactions, and every request would need a second lookup. So they are replicated
+// state in memory, which each flush stores whole. Unlike the retry table, a split divides it by key.
+package txntable
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/google/btree"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+const (
+	// treeDegree is small, because the first change of a node after a Clone copies it.
+	treeDegree = 8
+	// elementOverheadBytes is the memory of a decoded lock, participant or attempt, beside its encoding.
+	elementOverheadBytes = 200
+)
+
+// ErrMalformed marks changes that no leader can have logged.
+var ErrMalformed = errors.New("malformed change of the transaction table")
+
+// HeldLock is one lock of Intent.
+type HeldLock struct {
+	*statepb.TxnLock
+	Intent *statepb.TxnIntent
+}
+
+type lockItem struct {
+	key []byte
+	id  pb.TxnAttemptID
+	HeldLock
+}
+
+type decisionItem struct {
+	id       pb.TxnAttemptID
+	decision *statepb.TxnDecision
+}
+
+// Stats has the size of a Table.
+type Stats struct{ LockCount, DecisionCount, ByteCount int }
+
+// Table is empty if it is zero or nil; a nil one cannot be changed. The messages in it are
+// immutable. Any number of tasks may read a Table that none changes or clones.
+type Table struct {
+	// Both are nil before the first change.
+	locks     *btree.BTreeG[lockItem]
+	decisions *btree.BTreeG[decisionItem]
+	stats     Stats
+}
+
+// Decode is the inverse of Encode. It does not retain data.
+func Decode(data []byte) (*Table, error) {
+	table := &Table{}
+	return table, table.applyEncoded(data, func(*statepb.TxnIntent) {})
+}
+
+// Encode returns the statepb.TxnChanges that build the table. Equal tables have equal encodings.
+func (t *Table) Encode() []byte {
+	data, _ := (&statepb.TxnChanges{Changes: t.listChanges(keys.Range{})}).MarshalVT() // cannot fail
+	return data
+}
+
+func (t *Table) listChanges(keyRange keys.Range) (changes []*statepb.TxnChange) {
+	for intent := range t.Intents {
+		if keyRange.Contains(intent.Locks[0].Key) {
+			changes = append(changes, &statepb.TxnChange{Intent: intent})
+		}
+	}
+	for decision := range t.Decisions {
+		if keyRange.Contains(decision.Attempt.Home) {
+			changes = append(changes, &statepb.TxnChange{Decision: decision})
+		}
+	}
+	return changes
+}
+
+// Clone takes constant time.
+func (t *Table) Clone() *Table {
+	if t.GetStats().ByteCount == 0 {
+		return &Table{}
+	}
+	return &Table{t.locks.Clone(), t.decisions.Clone(), t.stats}
+}
+
+// CopyRange returns the intents and decisions of the partitions in keyRange. It only reads t.
+func (t *Table) CopyRange(keyRange keys.Range) *Table {
+	copied := &Table{}
+	for _, change := range t.listChanges(keyRange) {
+		copied.ApplyChange(change)
+	}
+	return copied
+}
+
+// GetStats returns the table's size.
+func (t *Table) GetStats() Stats {
+	if t == nil {
+		return Stats{}
+	}
+	return t.stats
+}
+
+// HasLocks reports whether any key is locked.
+func (t *Table) HasLocks() bool { return t != nil && t.stats.LockCount > 0 }
+
+func (t *Table) applyEncoded(data []byte, onRelease func(*statepb.TxnIntent)) error {
+	var decoded statepb.TxnChanges
+	if err := decoded.UnmarshalVT(data); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	for index, change := range decoded.Changes {
+		if !t.canApply(change) {
+			return fmt.Errorf("%w: at index %d of %d", ErrMalformed, index, len(decoded.Changes))
+		}
+		if released := t.ApplyChange(change); released != nil {
+			onRelease(released)
+		}
+	}
+	return nil
+}
+
+func (t *Table) canApply(change *statepb.TxnChange) bool {
+	switch {
+	case change.Intent != nil:
+		return change.Intent.Attempt != nil && len(change.Intent.Locks) > 0
+	case change.Decision != nil:
+		return change.Decision.Attempt != nil
+	}
+	return change.Release != nil || change.Forget != nil
+}
+
+// ApplyChange retains change, which must not add what the table has. It returns the intent that it removed, if any.
+func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnIntent) {
+	if t.locks == nil {
+		t.locks = btree.NewG(treeDegree, func(a, b lockItem) bool {
+			order := bytes.Compare(a.key, b.key)
+			return order < 0 || order == 0 && a.id.Compare(b.id) < 0
+		})
+		t.decisions = btree.NewG(treeDegree, func(a, b decisionItem) bool { return a.id.Compare(b.id) < 0 })
+	}
+	switch {
+	case change.Intent != nil:
+		for _, lock := range change.Intent.Locks {
+			t.locks.ReplaceOrInsert(lockItem{lock.Key, change.Intent.Attempt.ID(), HeldLock{lock, change.Intent}})
+		}
+		t.stats.ByteCount += measureIntent(change.Intent)
+	case change.Decision != nil:
+		t.decisions.ReplaceOrInsert(decisionItem{change.Decision.Attempt.ID(), change.Decision})
+		t.stats.ByteCount += measureDecision(change.Decision)
+	case change.Release != nil:
+		id := getReferencedID(change.Release)
+		if released = t.FindIntent(change.Release.Key, id); released != nil {
+			for _, lock := range released.Locks {
+				t.locks.Delete(lockItem{key: lock.Key, id: id})
+			}
+			t.stats.ByteCount -= measureIntent(released)
+		}
+	default:
+		if removed, isFound := t.decisions.Delete(decisionItem{id: getReferencedID(change.Forget)}); isFound {
+			t.stats.ByteCount -= measureDecision(removed.decision)
+		}
+	}
+	t.stats.LockCount, t.stats.DecisionCount = t.locks.Len(), t.decisions.Len()
+	return released
+}
+
+// NewReference returns the reference to attempt's intent that locks key, or with a nil key, to its decision.
+func NewReference(attempt *pb.TxnAttempt, key []byte) *statepb.TxnReference {
+	return &statepb.TxnReference{IdHigh: attempt.IdHigh, IdLow: attempt.IdLow, Key: key}
+}
+
+func getReferencedID(reference *statepb.TxnReference) pb.TxnAttemptID {
+	return pb.TxnAttemptID{High: reference.IdHigh, Low: reference.IdLow}
+}
+
+func measureIntent(intent *statepb.TxnIntent) int {
+	return intent.SizeVT() + elementOverheadBytes*(1+len(intent.Locks))
+}
+
+func measureDecision(decision *statepb.TxnDecision) int {
+	return decision.SizeVT() + elementOverheadBytes*(1+len(decision.Participants))
+}
+
+// FindIntent returns the intent with which the attempt locks key, or nil.
+func (t *Table) FindIntent(key []byte, id pb.TxnAttemptID) *statepb.TxnIntent {
+	if !t.HasLocks() {
+		return nil
+	}
+	item, _ := t.locks.Get(lockItem{key: key, id: id})
+	return item.Intent
+}
+
+// FindDecision returns nil if the attempt is undecided or forgotten.
+func (t *Table) FindDecision(id pb.TxnAttemptID) *statepb.TxnDecision {
+	if t.GetStats().DecisionCount == 0 {
+		return nil
+	}
+	item, _ := t.decisions.Get(decisionItem{id: id})
+	return item.decision
+}
+
+// VisitLocks passes the locks from start on to visit, in key order, until it returns false.
+func (t *Table) VisitLocks(start []byte, visit func(HeldLock) (more bool)) {
+	if t.HasLocks() {
+		t.locks.AscendGreaterOrEqual(lockItem{key: start}, func(item lockItem) bool { return visit(item.HeldLock) })
+	}
+}
+
+// Intents iterates over the intents, in the order of their first keys.
+func (t *Table) Intents(yield func(*statepb.TxnIntent) bool) {
+	t.VisitLocks(nil, func(lock HeldLock) bool { return lock.TxnLock != lock.Intent.Locks[0] || yield(lock.Intent) })
+}
+
+// Decisions iterates over the decisions, in the order of their IDs.
+func (t *Table) Decisions(yield func(*statepb.TxnDecision) bool) {
+	if t.GetStats().DecisionCount > 0 {
+		t.decisions.Ascend(func(item decisionItem) bool { return yield(item.decision) })
+	}
+}
