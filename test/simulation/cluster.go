@@ -59,6 +59,8 @@ type Cluster struct {
 	Network  *Network
 	capacity Capacity
 	History  *History
+	// TxnHistory has the operations on the keys that transactions across partitions use.
+	TxnHistory *TxnHistory
 	// RelayedAttemptCount counts the attempts of clients that followed relay advice.
 	RelayedAttemptCount int
 
@@ -90,7 +92,7 @@ type trigger struct {
 func NewCluster(t testing.TB, options Options) *Cluster {
 	c := &Cluster{Scheduler: sim.NewScheduler(options.Seed), t: t, options: options, verified: map[verificationKey]bool{}}
 	c.Network = &Network{cluster: c, links: map[[2]*Machine]*link{}}
-	c.History = &History{cluster: c}
+	c.History, c.TxnHistory = &History{cluster: c}, &TxnHistory{cluster: c}
 	c.monitor = &monitor{cluster: c, shards: map[ids.ShardID]*observedShard{}}
 	// t keeps its cleanup functions until all parallel tests have ended, so this one releases c.
 	closeNodes := c.closeNodes

@@ -87,6 +87,11 @@ func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	c := NewCluster(t, drawOptions(seed))
 	c.StartWorkload()
 	c.scheduleUpgrades(faultDuration)
+	injectRandomFaults(c)
+	return c, healAndCheck(t, c)
+}
+
+func injectRandomFaults(c *Cluster) {
 	c.startBackups(2 * time.Second)
 	c.startOperator(1500 * time.Millisecond)
 	c.startTransientFaults(time.Second << c.Rand().IntN(3))
@@ -99,7 +104,6 @@ func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	default:
 		c.RunFor(faultDuration)
 	}
-	return c, healAndCheck(t, c)
 }
 
 func healAndCheck(t *testing.T, c *Cluster) Report {

@@ -69,7 +69,7 @@ func (c *Cluster) StartWorkloadThrough(gateways []*Machine) {
 	}
 }
 
-func (w *workload) scheduleOperation(client *Client) {
+func (w *workload) drawThinkTime() time.Duration {
 	// Bursts make requests share entries and pipeline on one key.
 	thinkTime := w.DrawDuration(0, maxThinkTime)
 	if w.drawChance(0.5) {
@@ -81,7 +81,11 @@ func (w *workload) scheduleOperation(client *Client) {
 	case w.Elapsed() < w.idleUntil:
 		thinkTime += w.idleUntil - w.Elapsed()
 	}
-	w.After(thinkTime, func() {
+	return thinkTime
+}
+
+func (w *workload) scheduleOperation(client *Client) {
+	w.After(w.drawThinkTime(), func() {
 		if !w.isQuiescing {
 			w.runOperation(client)
 		}
@@ -90,13 +94,17 @@ func (w *workload) scheduleOperation(client *Client) {
 
 func (w *workload) runOperation(client *Client) {
 	operation := w.History.Begin(w.drawRequest())
-	request := operation.Request
+	w.sendRequest(client, operation.Request, operation.markerKey, operation.Finish, func(*pb.Response) { w.scheduleOperation(client) })
+}
+
+// sendRequest draws how request is retried. recordResponse gets each result that the caller hears, and done the last.
+func (w *workload) sendRequest(client *Client, request *pb.Request, idempotencyKey []byte, recordResponse, done func(*pb.Response)) {
 	finish := func(response *pb.Response) {
-		operation.Finish(response)
+		recordResponse(response)
 		for _, record := range append(response.Records, response.Current) {
 			w.lastSeen[string(record.GetKey())] = record
 		}
-		w.scheduleOperation(client)
+		done(response)
 	}
 	shortTimeout := w.DrawDuration(time.Millisecond, time.Second)
 	switch style := w.Rand().IntN(10); {
@@ -104,9 +112,9 @@ func (w *workload) runOperation(client *Client) {
 		client.retry(request, requestTimeout, finish)
 	case style == 0 && request.IsWrite():
 		// The client restarts, and repeats the write under a new identity.
-		request.Txn.IdempotencyKey = operation.markerKey
+		request.Txn.IdempotencyKey = idempotencyKey
 		client.retry(request, shortTimeout, func(response *pb.Response) {
-			operation.Finish(response)
+			recordResponse(response)
 			w.NewClient().retry(request, requestTimeout, finish)
 		})
 	case style == 1:

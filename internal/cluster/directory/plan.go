@@ -86,7 +86,7 @@ func newInitialState(plan *Plan) *directorypb.State {
 
 // GetInitialVersion returns the highest cluster version that all of plan's nodes can run.
 func GetInitialVersion(plan *Plan) ids.ClusterVersion {
-	version := ids.MaxClusterVersion
+	version := ids.DevelopmentClusterVersion
 	for _, node := range plan.Nodes {
 		version = min(version, ids.DecodeClusterVersion(node.MaxClusterVersion))
 	}

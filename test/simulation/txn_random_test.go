@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// minTxnCount transactions that write several partitions must apply in each run.
+const minTxnCount = 50
+
+func withTransactions(o *Options) {
+	o.InitialVersion = max(ids.MaxClusterVersion, ids.ClusterVersion(ids.FeatureTransactions))
+}
+
+func (h *TxnHistory) countSpanning() (count int) {
+	for _, operation := range h.operations {
+		if operation.IsApplied() && len(operation.markerKeys) > 1 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestTransactionsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
+		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
+			options := drawOptions(seed)
+			withTransactions(&options)
+			c := NewCluster(t, options)
+			c.StartTxnWorkload()
+			injectRandomFaults(c)
+			c.Heal()
+			c.recoverCluster()
+			require.True(t, c.RunUntil(func() bool { return c.TxnHistory.countSpanning() >= minTxnCount }, maxExtension),
+				"traffic was too thin: %v", c.TxnHistory.operations[len(c.TxnHistory.operations)-2*txnLoopCount])
+			report := c.Check()
+			t.Logf("%v simulated, %d of %d operations wrote several partitions: %+v",
+				c.Elapsed().Round(time.Second), c.TxnHistory.countSpanning(), len(c.TxnHistory.operations), report)
+		})
+	}
+}
