@@ -3,13 +3,12 @@ package node
 import (
 	"time"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
-	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/retention"
 )
 
 const (
-	// A leader keeps log for its followers up to maxRetentionFactor times the usual amount.
-	maxRetentionFactor = 8
 	// A log of over minIdleLogBytes is idle if it takes idleLogTimeout to write a quarter of that.
 	minIdleLogBytes = 64 << 20
 	idleLogTimeout  = 2 * time.Minute
@@ -17,6 +16,10 @@ const (
 	minLogRewriteGain = 4
 	// A rewrite holds its entries twice, in the part of the memory budget that has no pool.
 	rewriteMemoryDivisor = 12
+	// A rewrite is one record, for which all writes wait. Held entries grow for an hour, so only a few are rewritten.
+	maxHeldRewriteBytes = 1 << 20
+	// Entries stay in place within the newest minRewriteAgeDivisor-th of Config.LogRetainBytes.
+	minRewriteAgeDivisor = 8
 )
 
 // logTruncator bounds the size of the node's Raft log.
@@ -45,38 +48,40 @@ func (t *logTruncator) isLogIdle() bool {
 
 // releaseLog asks the groups that pin the log's old segments to let them go.
 func (t *logTruncator) releaseLog() {
-	config, log := t.node.shared.Config, t.node.shared.Log
-	keepBytes, retention := config.LogRetainBytes, replica.RetainForAll
-	// Many shards with small entries fill the index before the disk. Half of it is for lagging followers.
-	indexShare := float64(log.IndexBytes()) / float64(t.node.shared.Budget.LogIndexBytes)
-	if indexShare > 0.5 {
-		keepBytes = min(keepBytes, int64(float64(log.UsedBytes())*0.5/indexShare))
-	}
-	// A longer log is worth its space only while it saves large flushes.
-	flushBytes := min(config.LogFlushBytes, max(keepBytes, 4*t.node.shared.Engine.GetMemoryTableBytes()))
-	if t.node.diskFreeBytes.Load() < 2*config.DiskReserveBytes {
-		keepBytes, retention = keepBytes/maxRetentionFactor, replica.RetainForNone
-		flushBytes = min(flushBytes, keepBytes)
-	} else if log.DiskBytes() > maxRetentionFactor*config.LogRetainBytes || indexShare > 1 {
-		retention = replica.RetainForSnapshots
-	}
-	if t.isLogIdle() {
-		keepBytes, flushBytes = 0, 0
-	}
-	for _, blocker := range log.ListBlockers(flushBytes) {
+	log, plan := t.node.shared.Log, t.planRetention()
+	for _, blocker := range log.ListBlockers(plan.FlushBytes) {
 		if r := t.node.replicas.get(blocker.Shard); r != nil {
 			r.FlushThrough(blocker.Through)
 		}
 	}
-	for _, blocker := range log.ListBlockers(keepBytes) {
+	forcedIndexes := map[ids.ShardID]ids.Index{}
+	for _, blocker := range log.ListBlockers(plan.HoldBytes) {
+		forcedIndexes[blocker.Shard] = blocker.Through
+	}
+	for _, blocker := range log.ListBlockers(plan.KeepBytes) {
 		if r := t.node.replicas.get(blocker.Shard); r != nil {
-			r.ReleaseLog(blocker.Through, retention)
-		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED &&
-			retention != replica.RetainForAll {
+			r.ReleaseLog(retention.Request{Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow}, plan.IsOverLimit)
+		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
 			t.node.replicas.requestLogRelease(record)
 		}
 	}
-	t.rewriteBlockers(2 * max(keepBytes, flushBytes, config.LogRetainBytes/maxRetentionFactor/2))
+	t.rewriteBlockers(max(2*plan.KeepBytes, 2*plan.FlushBytes, t.node.shared.Config.LogRetainBytes/minRewriteAgeDivisor))
+}
+
+func (t *logTruncator) planRetention() retention.Plan {
+	shared := t.node.shared
+	config, log := shared.Config, shared.Log
+	plan := retention.NewPlan(retention.Limits{
+		RetainBytes: config.LogRetainBytes, FlushBytes: config.LogFlushBytes, HoldBytes: config.LogHoldBytes,
+		IndexBytes: shared.Budget.LogIndexBytes, LowDiskBytes: 2 * config.DiskReserveBytes,
+	}, retention.Usage{
+		DiskBytes: log.DiskBytes(), UsedBytes: log.UsedBytes(), IndexBytes: log.IndexBytes(),
+		FreeBytes: t.node.diskFreeBytes.Load(), MemoryTableBytes: shared.Engine.GetMemoryTableBytes(),
+	})
+	if t.isLogIdle() {
+		plan.KeepBytes, plan.FlushBytes = 0, 0
+	}
+	return plan
 }
 
 // rewriteBlockers moves the entries that still pin segments older than the newest keepBytes to
@@ -85,21 +90,25 @@ func (t *logTruncator) releaseLog() {
 func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	log := t.node.shared.Log
 	maxBytes := min(t.node.shared.Budget.Limits.MemoryBytes/rewriteMemoryDivisor, t.node.diskFreeBytes.Load()/2)
-	blockers, totalBytes := log.ListBlockers(keepBytes), int64(0)
-	for _, blocker := range blockers {
-		if byteCount := log.Group(blocker.Shard).BytesAfter(0); byteCount <= maxBytes {
-			totalBytes += byteCount
+	var movable []ids.ShardID
+	totalBytes, isPinned := int64(0), false
+	for _, blocker := range log.ListBlockers(keepBytes) {
+		r, byteCount := t.node.replicas.get(blocker.Shard), log.Group(blocker.Shard).BytesAfter(0)
+		if byteCount > maxBytes || byteCount > maxHeldRewriteBytes && r != nil && r.IsLogHeld() {
+			isPinned = true
+		} else {
+			movable, totalBytes = append(movable, blocker.Shard), totalBytes+byteCount
 		}
 	}
-	isWorthwhile, isPinned := minLogRewriteGain*totalBytes <= log.UsedBytes(), false
-	for _, blocker := range blockers {
-		if isWorthwhile && log.PendingBytes()+log.Group(blocker.Shard).BytesAfter(0) <= maxBytes {
-			log.RewriteEntries(blocker.Shard)
+	isWorthwhile := minLogRewriteGain*totalBytes <= log.UsedBytes()
+	for _, shard := range movable {
+		if isWorthwhile && log.PendingBytes()+log.Group(shard).BytesAfter(0) <= maxBytes {
+			log.RewriteEntries(shard)
 		} else {
 			isPinned = true
 		}
 	}
 	if isPinned {
-		log.ShrinkSegments(keepBytes)
+		log.ShrinkSegments(keepBytes, !t.node.shared.IsDiskContended())
 	}
 }

@@ -148,6 +148,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	if c.options.Configure != nil {
 		c.options.Configure(&options)
 	}
+	options.Config.LogHoldBytes = cmp.Or(options.Config.LogHoldBytes, 8*options.Config.LogRetainBytes)
 	return options
 }
 

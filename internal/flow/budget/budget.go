@@ -47,7 +47,7 @@ type Budget struct {
 	VersionCacheBytes                 int64
 	// LogCacheBytes bounds the synced entries in memory, and UnsyncedLogBytes the others.
 	LogCacheBytes, UnsyncedLogBytes int64
-	// LogIndexBytes bounds the locations of the entries that are kept on disk for lagging followers.
+	// LogIndexBytes bounds the locations of the entries that are kept on disk.
 	LogIndexBytes int64
 
 	// Requests covers a client's requests from their first byte to their responses,

@@ -143,6 +143,7 @@ func (e emitter) withResource(resource pb.Resource) emitter {
 func collectStorage(out emitter, stats node.Stats) {
 	storage := stats.Storage
 	out.emitGauge("log_size_bytes", "Size of the Raft log on disk.", float64(stats.LogBytes))
+	out.emitCounter("log_holds_dropped_total", "Holds on the Raft log that exceeded a limit.", float64(stats.Counters.DroppedLogHolds.Load()))
 	out.emitCounter("log_written_bytes_total", "Bytes appended to the Raft log.", float64(stats.Log.WrittenBytes))
 	out.emitHistogram("log_sync_duration_seconds", "Time to make one batch of the Raft log durable.", stats.Log.SyncDurations)
 	out.emitGauge("memtable_bytes", "Applied writes that wait in memory for a flush.", float64(storage.MemoryTableBytes))

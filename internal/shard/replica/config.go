@@ -14,8 +14,8 @@ type Config struct {
 	AutoSplitBytes int64
 	// DiskReserveBytes is the free space below which a node refuses writes.
 	DiskReserveBytes int64
-	// LogRetainBytes is how much of the node's log stays for lagging followers.
-	LogRetainBytes int64
+	// LogRetainBytes is how much of the node's log stays without a hold, and LogHoldBytes the most that holds keep.
+	LogRetainBytes, LogHoldBytes int64
 	// LogFlushBytes is how much of the node's log may follow a row before its store is flushed.
 	LogFlushBytes int64
 	// SnapshotBytesPerSecond paces each incoming snapshot.
@@ -38,5 +38,7 @@ func (c Config) WithDefaults() Config {
 		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
 		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),
 		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
+		// 16 replicas with 2,000 writes/s each log about 34 GiB an hour. A start reads the whole log.
+		LogHoldBytes: cmp.Or(c.LogHoldBytes, 48<<30),
 	}
 }

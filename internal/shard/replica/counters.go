@@ -10,7 +10,7 @@ import (
 type Counters struct {
 	AppliedWrites, Conflicts, Reads, Rejections atomic.Int64
 	Proposals, Campaigns, TermsLed              atomic.Int64
-	LearnerAppends                              atomic.Int64
+	LearnerAppends, DroppedLogHolds             atomic.Int64
 	CompletedSplits, AbortedSplits              atomic.Int64
 	PeakBufferMemoryBytes, PeakBufferDiskBytes  atomic.Int64
 	// CutoverPauses run from a parent's commit entry until a child's first leader evaluates.

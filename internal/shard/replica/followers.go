@@ -18,8 +18,6 @@ import (
 const (
 	// responsiveTimeout is how long after its last message a follower counts as responsive.
 	responsiveTimeout = 500 * time.Millisecond
-	// retentionTimeout is how long the leader keeps log for a silent follower.
-	retentionTimeout = time.Minute
 	// A current follower's applied index lags by at most currentLagTicks of time,
 	// and by at most currentLagBytes of log or the latency of replication.
 	currentLagBytes = 2 << 20
@@ -136,6 +134,7 @@ func (f *followers) tick() {
 			state.usage.Tick()
 		}
 	}
+	f.leader.replica.logHolds.lagging = f.listHolds(false)
 	f.updatePace()
 	f.checkQuorum()
 }
@@ -233,28 +232,6 @@ func (f *followers) markIfCaughtUp() bool {
 		f.get(id).settledIndex = l.group.lastIndex
 	}
 	return raftgroup.HasQuorum(l.replica.applied.Shard, func(member *pb.Replica) bool { return l.shared.Peers.IsLive(member.NodeID()) })
-}
-
-// getRetainedIndex returns the index through which no follower needs the log.
-func (f *followers) getRetainedIndex(retention Retention) ids.Index {
-	l := f.leader
-	retained := ids.Index(math.MaxUint64)
-	first, _ := l.group.log.FirstIndex()
-	for _, member := range l.replica.applied.Shard.Replicas {
-		state := f.get(member.ReplicaID())
-		needed := max(f.getProgress(member.ReplicaID()).Match, state.snapshot.minIndex)
-		if !state.snapshot.isRunning() && f.isCurrent(member.ReplicaID()) {
-			state.snapshot.minIndex = 0
-		}
-		// A log larger than the store costs more to send than another snapshot.
-		isRetained := retention == RetainForAll ||
-			state.snapshot.minIndex != 0 &&
-				l.group.log.BytesAfter(needed) <= max(l.replica.applied.store.DiskBytes(), currentLagBytes)
-		if isRetained && uint64(needed)+1 >= first && (state.snapshot.isRunning() || l.now-state.lastHeard < retentionTimeout) {
-			retained = min(retained, needed)
-		}
-	}
-	return retained
 }
 
 func (f *followers) listStatuses() []*pb.ReplicaStatus {

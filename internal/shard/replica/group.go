@@ -148,6 +148,9 @@ func (g *group) sendRaft(message *raftpb.Message) {
 		envelope.StoragePressure = r.GetStoragePressure()
 		envelope.CpuUtilization = r.shared.Host.GetResourceSignals().CPUUtilization
 	}
+	if isFromLeader(message) {
+		envelope.LaggingMembers = r.logHolds.lagging
+	}
 	envelope.Recovering = r.recovery.isActive()
 	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.leader != nil && r.leader.heartbeats.isSuspended
 	// A full queue is not reported to Raft, which would reopen the follower's window

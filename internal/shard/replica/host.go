@@ -107,8 +107,8 @@ func (s *Shared) isDiskFull() bool {
 	return s.Host.GetResourceSignals().DiskFreeBytes < s.Config.DiskReserveBytes
 }
 
-// isDiskContended reports whether the node's flushes compete for bandwidth.
-func (s *Shared) isDiskContended() bool {
+// IsDiskContended reports whether the node's flushes compete for bandwidth.
+func (s *Shared) IsDiskContended() bool {
 	const contendedUtilization = 0.7
 	return s.Host.GetResourceSignals().DiskUtilization >= contendedUtilization
 }

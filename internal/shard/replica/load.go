@@ -145,7 +145,7 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	})
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
 	l.replica.publishStatus()
-	l.writes.SetDiskContended(l.shared.isDiskContended())
+	l.writes.SetDiskContended(l.shared.IsDiskContended())
 }
 
 // reset clears the load of a group that is about to quiesce.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // MaintenanceInterval is the period of Replica.Maintain.
@@ -41,18 +40,6 @@ func (r *Replica) getDurableIndex() ids.Index {
 	return min(r.applied.store.DurableIndex(), r.applied.Entry.Index)
 }
 
-// Retention says for which followers a leader keeps log.
-type Retention int
-
-// The node chooses by the size of its log and the space on its disk.
-const (
-	RetainForAll Retention = iota
-	// RetainForSnapshots keeps what follows a snapshot until its receiver has
-	// caught up. Otherwise a large, busy shard would send snapshots forever.
-	RetainForSnapshots
-	RetainForNone
-)
-
 // FlushThrough starts to make the store durable through index.
 func (r *Replica) FlushThrough(index ids.Index) {
 	r.post(func() {
@@ -67,25 +54,3 @@ func (r *Replica) GetStoreBytes() int64 { return r.store.Load().DiskBytes() }
 
 // GetStorageUrgency returns the urgency of the store's flushes and compactions.
 func (r *Replica) GetStorageUrgency() float64 { return r.store.Load().GetUrgency() }
-
-// ReleaseLog truncates the log through index, or as far as is safe.
-func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
-	r.post(func() {
-		r.reporter.pinsLog.Store(retention != RetainForAll && (r.applied.isFrozen() || r.group.leaderID == 0))
-		// A restart rebuilds a pending child at its cutover, whatever its store holds.
-		if r.applier.isPending() {
-			return
-		}
-		// If this follower comes to lead, the learner catches up from its log.
-		if r.leader == nil && r.applied.Shard.IsMoving() && retention == RetainForAll {
-			return
-		}
-		index = min(index, r.getDurableIndex())
-		if r.leader != nil && retention != RetainForNone {
-			index = min(index, r.leader.followers.getRetainedIndex(retention))
-		}
-		if first, _ := r.group.log.FirstIndex(); uint64(index) >= first {
-			r.shared.Log.Append(nil, raftlog.Write{Shard: r.shardID, TruncateThrough: index})
-		}
-	})
-}

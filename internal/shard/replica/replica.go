@@ -46,6 +46,7 @@ type Replica struct {
 	status    atomic.Pointer[pb.ShardStatus] // nil unless leading
 	store     atomic.Pointer[storage.Store]
 	quiescent atomic.Bool
+	isLogHeld atomic.Bool
 	// unservedTicks counts the calls of Tick since the Raft queue last ran one.
 	unservedTicks atomic.Int32
 	// watchTicks is how much longer a quiescent follower watches its leader's node.
@@ -63,6 +64,7 @@ type Replica struct {
 	recovery       recoveryDriver
 	reporter       splitReporter
 	seeder         seeder
+	logHolds       logHolds
 	learnerAppends learnerAppends
 	leader         *leader // nil unless leading
 	closed         bool
@@ -112,7 +114,7 @@ func Start(shared *Shared, options Options) *Replica {
 	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
 	isAppointed := options.IsAppointed && options.FirstLeader == r.id && !record.Recovering
 	r.group = newGroup(r, isAppointed)
-	r.applier = newApplier(r)
+	r.applier, r.logHolds = newApplier(r), newLogHolds(r)
 	r.queue.Post(func() {
 		r.applier.install(options.Store, options.State, func() {})
 		r.recovery.start(record)
@@ -222,6 +224,9 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 		}
 	} else if !r.filterSlowLeader(sender, message) {
 		return
+	}
+	if isFromLeader(message) && ids.Term(message.GetTerm()) >= r.group.term {
+		r.logHolds.lagging = envelope.LaggingMembers
 	}
 	r.group.raft.Step(message)
 	r.election.observeMessage(message, envelope.Quiesce)

@@ -30,5 +30,5 @@
 // point. Once that is durable, it renames those segments for reuse, because
 // overwriting allocated blocks changes no file system metadata to sync. Entries
 // that must stay for long are appended again, by RewriteEntries. If they are too
-// many, ShrinkSegments drops the data around them.
+// many, ShrinkSegments drops the data around them, and sorts them by group.
 package raftlog

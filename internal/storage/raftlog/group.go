@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"math"
 	"sort"
 	"sync"
@@ -30,6 +31,13 @@ type slot struct {
 	extent      extent
 }
 
+func (s *slot) getByteCount() int64 {
+	if s.cached != nil {
+		return getEntryBytes(s.cached)
+	}
+	return int64(s.extent.length) + entryOverheadBytes
+}
+
 // Group is one shard's part of the log, including writes that are not yet
 // durable. Its methods are safe for concurrent use.
 type Group struct {
@@ -40,10 +48,13 @@ type Group struct {
 	mu        sync.Mutex // acquired after Log.mu
 	metadata  []byte
 	hardState HardState
-	truncated ids.EntryID // the entry before slots[0]
-	slots     []slot
-	sequence  uint64 // of the last mutation
-	endBytes  int64  // running total of entry sizes, from an arbitrary origin
+	truncated ids.EntryID // the entry before the first live one
+	// The first packedCount live entries have left the cache, and are in packed. slots has the others.
+	packed      packedIndex
+	packedCount ids.Index
+	slots       []slot
+	sequence    uint64 // of the last mutation
+	endBytes    int64  // running total of entry sizes, from an arbitrary origin
 }
 
 // HardState returns the last appended hard state.
@@ -71,38 +82,69 @@ func (g *Group) LastEntry() ids.EntryID {
 func (g *Group) BytesAfter(index ids.Index) int64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	index = max(index, g.truncated.Index)
-	if index >= g.lastIndex() {
-		return 0
+	return g.countBytesAfter(index)
+}
+
+// countBytesAfter requires g.mu.
+func (g *Group) countBytesAfter(index ids.Index) int64 {
+	for _, s := range g.iterateSlots(min(index, g.lastIndex()) + 1) {
+		return g.endBytes - s.bytesBefore
 	}
-	return g.endBytes - g.getSlot(index+1).bytesBefore
+	return 0
 }
 
 // getIndexBytes includes the quarter by which append grows an array.
 func (g *Group) getIndexBytes() int64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return int64(len(g.slots)) * int64(unsafe.Sizeof(slot{})) * 5 / 4
+	arrayBytes := uintptr(len(g.slots))*unsafe.Sizeof(slot{}) + uintptr(len(g.packed.blocks))*unsafe.Sizeof(slotBlock{})
+	return int64(arrayBytes)*5/4 + g.packed.encodedBytes
 }
 
-// The next three methods require g.mu.
+// The next six methods require g.mu.
 
-func (g *Group) lastIndex() ids.Index { return g.truncated.Index + ids.Index(len(g.slots)) }
+func (g *Group) lastPackedIndex() ids.Index { return g.truncated.Index + g.packedCount }
 
-// getSlot returns nil if the entry at index is not live.
+func (g *Group) lastIndex() ids.Index { return g.lastPackedIndex() + ids.Index(len(g.slots)) }
+
+// getSlot returns nil unless the entry at index is in g.slots.
 func (g *Group) getSlot(index ids.Index) *slot {
-	if index <= g.truncated.Index || index > g.lastIndex() {
+	if index <= g.lastPackedIndex() || index > g.lastIndex() {
 		return nil
 	}
-	return &g.slots[index-g.truncated.Index-1]
+	return &g.slots[index-g.lastPackedIndex()-1]
+}
+
+// iterateSlots yields the slots of the live entries from the index low on.
+func (g *Group) iterateSlots(low ids.Index) iter.Seq2[ids.Index, slot] {
+	return func(yield func(ids.Index, slot) bool) {
+		if low <= g.lastPackedIndex() {
+			for index, s := range g.packed.iterateFrom(max(low, g.truncated.Index+1)) {
+				if !yield(index, s) {
+					return
+				}
+			}
+		}
+		for index := max(low, g.lastPackedIndex()+1); index <= g.lastIndex() && yield(index, *g.getSlot(index)); {
+			index++
+		}
+	}
 }
 
 // getEntryID requires an index in [g.truncated.Index, g.lastIndex()].
 func (g *Group) getEntryID(index ids.Index) ids.EntryID {
-	if index == g.truncated.Index {
+	switch {
+	case index == g.truncated.Index:
 		return g.truncated
+	case index <= g.lastPackedIndex():
+		return ids.EntryID{Term: g.packed.findBlock(index).term, Index: index}
 	}
 	return ids.EntryID{Term: g.getSlot(index).term, Index: index}
+}
+
+// dropEntries empties the log, which continues after last.
+func (g *Group) dropEntries(last ids.EntryID) {
+	g.truncated, g.packed, g.packedCount, g.slots = last, packedIndex{}, 0, nil
 }
 
 // applyWrite applies write and returns its stored form. It panics if write
@@ -148,24 +190,23 @@ func (g *Group) applyMutation(m *mutation) (isContiguous bool) {
 	g.sequence++
 	m.sequence = g.sequence
 	if m.clear {
-		g.hardState, g.truncated, g.slots = HardState{}, ids.EntryID{}, nil
+		g.hardState = HardState{}
+		g.dropEntries(ids.EntryID{})
 	}
 	if m.metadata != nil {
 		g.metadata = m.metadata
 	}
 	if m.reset != nil {
-		g.truncated, g.slots = *m.reset, nil
+		g.dropEntries(*m.reset)
 	}
 	isContiguous = true
 	for i, entry := range m.entries {
 		index := ids.Index(entry.GetIndex())
-		if replaced := g.getSlot(index); replaced != nil && i == 0 {
-			keptCount := index - g.truncated.Index - 1
-			g.endBytes = replaced.bytesBefore
-			clear(g.slots[keptCount:])
-			g.slots = g.slots[:keptCount]
+		if i == 0 && index > g.truncated.Index && index <= g.lastIndex() {
+			g.dropSuffix(index)
 		} else if index != g.lastIndex()+1 {
-			g.truncated, g.slots, isContiguous = ids.EntryID{Index: index - 1}, nil, false
+			g.dropEntries(ids.EntryID{Index: index - 1})
+			isContiguous = false
 		}
 		g.slots = append(g.slots, slot{
 			term: ids.Term(entry.GetTerm()), entryType: entry.GetType(),
@@ -182,15 +223,52 @@ func (g *Group) applyMutation(m *mutation) (isContiguous bool) {
 	return isContiguous
 }
 
+// dropSuffix drops the entries from the live one at low on.
+func (g *Group) dropSuffix(low ids.Index) {
+	for _, s := range g.iterateSlots(low) {
+		g.endBytes = s.bytesBefore
+		break
+	}
+	switch {
+	case low == g.truncated.Index+1:
+		g.dropEntries(g.truncated)
+	case low <= g.lastPackedIndex():
+		g.packed.dropFrom(low)
+		g.packedCount, g.slots = low-g.truncated.Index-1, nil
+	default:
+		keptCount := low - g.lastPackedIndex() - 1
+		clear(g.slots[keptCount:])
+		g.slots = g.slots[:keptCount]
+	}
+}
+
 func (g *Group) truncateThrough(last ids.EntryID) {
 	if last.Index >= g.lastIndex() {
-		g.slots = nil
-	} else {
-		droppedCount := last.Index - g.truncated.Index
-		clear(g.slots[:droppedCount])
-		g.slots = g.slots[droppedCount:]
+		g.dropEntries(last)
+		return
 	}
-	g.truncated = last
+	lastPacked := max(g.lastPackedIndex(), last.Index)
+	g.packed.dropThrough(last.Index)
+	g.dropFirstSlots(int(lastPacked - g.lastPackedIndex()))
+	g.truncated, g.packedCount = last, lastPacked-last.Index
+}
+
+func (g *Group) dropFirstSlots(count int) {
+	if clear(g.slots[:count]); count < len(g.slots) {
+		g.slots = g.slots[count:]
+	} else {
+		g.slots = nil
+	}
+}
+
+// packEvictedSlots requires g.mu.
+func (g *Group) packEvictedSlots() {
+	count := 0
+	for ; count < len(g.slots) && g.slots[count].cached == nil; count++ {
+		g.packedCount++
+		g.packed.appendSlot(g.lastPackedIndex(), g.slots[count])
+	}
+	g.dropFirstSlots(count)
 }
 
 // entryRun names the entries of one mutation.
@@ -214,6 +292,7 @@ func (r entryRun) updateSlots(update func(indexInRun int, s *slot)) {
 			update(i, s)
 		}
 	}
+	r.group.packEvictedSlots()
 }
 
 // setLocation records that the run's data is in segment, at extents from baseOffset.
@@ -238,18 +317,22 @@ func (s *slot) segmentNumber() segmentNumber {
 func (g *Group) getFirstSegment(limit segmentNumber) segmentNumber {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.slots) == 0 {
-		return limit
+	for _, s := range g.iterateSlots(0) {
+		return min(limit, s.segmentNumber())
 	}
-	return min(limit, g.slots[0].segmentNumber())
+	return limit
 }
 
-// findLastIndexBefore returns the last live entry in a segment below limit.
+// findLastIndexBefore requires g.mu, and returns the last live entry in a segment below limit.
 func (g *Group) findLastIndexBefore(limit segmentNumber) (index ids.Index, ok bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	count := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].segmentNumber() >= limit })
-	return g.truncated.Index + ids.Index(count), count > 0
+	if count > 0 {
+		return g.lastPackedIndex() + ids.Index(count), true
+	}
+	if count = g.packed.countBlocksBelow(limit); count > 0 {
+		return g.packed.blocks[count-1].lastIndex, true
+	}
+	return g.truncated.Index, false
 }
 
 // appendCheckpoint appends a mutation that restates all of g but its entries.

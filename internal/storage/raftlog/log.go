@@ -271,9 +271,11 @@ func (l *Log) ListBlockers(keepBytes int64) []Blocker {
 	firstKept := l.segments.findFirstKept(keepBytes)
 	var blockers []Blocker
 	for _, group := range l.listGroups() {
+		group.mu.Lock()
 		if index, ok := group.findLastIndexBefore(firstKept); ok {
 			blockers = append(blockers, Blocker{group.shard, index})
 		}
+		group.mu.Unlock()
 	}
 	return blockers
 }
@@ -312,7 +314,7 @@ func (l *Log) Close(done func(error)) {
 	}
 	l.writer.queue.Post(func() {
 		err := l.writer.close()
-		l.segments.close(func(segmentsErr error) { done(errors.Join(l.getFailure(), err, segmentsErr)) })
+		l.segments.close(func() { done(errors.Join(l.getFailure(), err)) })
 	})
 }
 

@@ -24,7 +24,7 @@ func Open(options Options) (*Log, error) {
 
 	r := recovery{log: l}
 	if err := r.recoverLog(); err != nil {
-		return nil, fmt.Errorf("open raft log in %s: %w", options.Directory, errors.Join(err, l.segments.closeFiles()))
+		return nil, fmt.Errorf("open raft log in %s: %w", options.Directory, err)
 	}
 	return l, nil
 }

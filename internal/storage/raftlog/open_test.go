@@ -154,7 +154,7 @@ func FuzzReplay(f *testing.F) {
 			return
 		}
 		for _, group := range h.log.listGroups() {
-			require.Len(t, h.readAllEntries(group.shard), len(group.slots))
+			require.Len(t, h.readAllEntries(group.shard), int(group.packedCount))
 		}
 	})
 }

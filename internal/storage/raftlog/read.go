@@ -43,15 +43,18 @@ func (g *Group) Term(index uint64) (uint64, error) {
 func (g *Group) IsEvicted(index ids.Index) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return index > g.truncated.Index && index <= g.lastIndex() && g.slots[index-g.truncated.Index-1].cached == nil
+	return index > g.truncated.Index && index <= g.lastIndex() && (index <= g.lastPackedIndex() || g.getSlot(index).cached == nil)
 }
 
 // ListChanges returns the indexes of the live configuration changes in (after, through]. It does no I/O.
 func (g *Group) ListChanges(after, through ids.Index) (indexes []ids.Index) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for index := max(after, g.truncated.Index) + 1; index <= min(through, g.lastIndex()); index++ {
-		if g.getSlot(index).entryType == raftpb.EntryConfChangeV2 {
+	for index, s := range g.iterateSlots(after + 1) {
+		if index > through {
+			break
+		}
+		if s.entryType == raftpb.EntryConfChangeV2 {
 			indexes = append(indexes, index)
 		}
 	}
@@ -83,8 +86,8 @@ func (g *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 }
 
 // collectEntries returns the cached entries, with nil in place of the others,
-// and the slots of a prefix that includes all those others.
-func (g *Group) collectEntries(low, high ids.Index, maxBytes uint64) (entries []*raftpb.Entry, uncached []slot, err error) {
+// and the slots of those others.
+func (g *Group) collectEntries(low, high ids.Index, maxBytes uint64) (entries []*raftpb.Entry, uncached []uncachedSlot, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
@@ -95,30 +98,25 @@ func (g *Group) collectEntries(low, high ids.Index, maxBytes uint64) (entries []
 	case low >= high:
 		return nil, nil, nil
 	}
-	slots := g.slots[low-g.truncated.Index-1:]
-	count := 1
-	for ; count < int(high-low); count++ {
-		endBytes := g.endBytes
-		if count+1 < len(slots) {
-			endBytes = slots[count+1].bytesBefore
-		}
-		if uint64(endBytes-slots[0].bytesBefore) > maxBytes {
+	var byteCount uint64
+	for index, s := range g.iterateSlots(low) {
+		if byteCount += uint64(s.getByteCount()); index >= high || index > low && byteCount > maxBytes {
 			break
 		}
-	}
-	entries = make([]*raftpb.Entry, count)
-	uncachedCount := 0
-	for i := range entries {
-		if entries[i] = slots[i].cached; entries[i] == nil {
-			uncachedCount = i + 1
+		if entries = append(entries, s.cached); s.cached == nil {
+			uncached = append(uncached, uncachedSlot{s, index})
 		}
 	}
-	// The cache evicts in append order, so every slot of this prefix is on disk.
-	return entries, append(uncached, slots[:uncachedCount]...), nil
+	return entries, uncached, nil
 }
 
-// readEntries reads slots, the first of which has the given index, into entries.
-func readEntries(index uint64, slots []slot, entries []*raftpb.Entry) error {
+type uncachedSlot struct {
+	slot
+	index ids.Index
+}
+
+// readEntries reads slots into entries, whose first element has the index low.
+func readEntries(low uint64, slots []uncachedSlot, entries []*raftpb.Entry) error {
 	for len(slots) > 0 {
 		segment, start := slots[0].segment, slots[0].extent.offset
 		count := 1
@@ -131,16 +129,15 @@ func readEntries(index uint64, slots []slot, entries []*raftpb.Entry) error {
 		if err := segment.readAt(buffer, start); err != nil {
 			return err
 		}
-		for i, s := range slots[:count] {
+		for _, s := range slots[:count] {
 			data := buffer[s.extent.offset-start:][:s.extent.length]
 			if computeChecksum(data) != s.extent.checksum {
 				return fmt.Errorf("%w: entry %d at offset %d of segment %s has a wrong checksum",
-					ErrCorrupt, index, s.extent.offset, segment.number)
+					ErrCorrupt, s.index, s.extent.offset, segment.number)
 			}
-			entries[i] = newEntry(index, uint64(s.term), s.entryType, data)
-			index++
+			entries[uint64(s.index)-low] = newEntry(uint64(s.index), uint64(s.term), s.entryType, data)
 		}
-		slots, entries = slots[count:], entries[count:]
+		slots = slots[count:]
 	}
 	return nil
 }

@@ -35,13 +35,13 @@ func (l *Log) RewriteEntries(shard ids.ShardID) {
 func (g *Group) listLiveEntries(read []*raftpb.Entry, first ids.Index, sequence uint64) []*raftpb.Entry {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	entries := make([]*raftpb.Entry, len(g.slots))
-	for i := range entries {
-		switch s := &g.slots[i]; {
+	var entries []*raftpb.Entry
+	for index, s := range g.iterateSlots(0) {
+		switch {
 		case s.sequence <= sequence:
-			entries[i] = read[g.truncated.Index+1+ids.Index(i)-first]
+			entries = append(entries, read[index-first])
 		case s.cached != nil:
-			entries[i] = s.cached
+			entries = append(entries, s.cached)
 		default:
 			return nil
 		}

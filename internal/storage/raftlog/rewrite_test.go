@@ -46,11 +46,11 @@ func TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes(t *testi
 				c.history = append(c.history, c.history[len(c.history)-1])
 				rewriteCount++
 			}
-			if c.log.ShrinkSegments(c.random.Int64N(8 * blockBytes)); int(c.log.position) == len(c.history) {
+			if c.log.ShrinkSegments(c.random.Int64N(8*blockBytes), seed%2 == 0); int(c.log.position) == len(c.history) {
 				c.history = append(c.history, c.history[len(c.history)-1])
 			}
 			for _, s := range c.log.segments.live {
-				if s.isShrunk.Load() && s.usedBytes < c.options.SegmentBytes {
+				if s.isShrunk && s.usedBytes < c.options.SegmentBytes {
 					shrunkSegments[s] = true
 				}
 			}

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,52 +19,7 @@ const (
 	maxSpareCount = 96
 	// spareTimeout is how long spares are kept while the log needs no new segment.
 	spareTimeout = 30 * time.Second
-
-	segmentNameFormat = "%016x.log"
 )
-
-var errSegmentFreed = errors.New("segment was freed")
-
-// segmentNumber orders segments, from 1. It is never reused for other batches.
-type segmentNumber uint64
-
-// String returns the segment's file name.
-func (n segmentNumber) String() string { return fmt.Sprintf(segmentNameFormat, uint64(n)) }
-
-type segment struct {
-	number segmentNumber
-	// Guarded by segmentSet.mu. A recycled file is larger than its used part.
-	usedBytes, fileBytes int64
-	// isShrunk is set from when ShrinkSegments selects the segment.
-	isShrunk atomic.Bool
-
-	mu          sync.RWMutex // keeps the file from being closed or reused during a read
-	file        vfs.File
-	closeReason error
-}
-
-func (s *segment) readAt(buffer []byte, offset int64) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.closeReason != nil {
-		return s.closeReason
-	}
-	if count, err := s.file.ReadAt(buffer, offset); count < len(buffer) {
-		return fmt.Errorf("read %d bytes at offset %d of raft log segment %s: %w", len(buffer), offset, s.number, err)
-	}
-	return nil
-}
-
-// close makes later reads return reason. Only the first call has an effect.
-func (s *segment) close(reason error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.closeReason != nil {
-		return nil
-	}
-	s.closeReason = reason
-	return s.file.Close()
-}
 
 // segmentSet owns the segment files. It creates, recycles and deletes them on
 // its own queue, so that no record waits for a directory sync.
@@ -73,6 +27,9 @@ type segmentSet struct {
 	log   *Log
 	fs    vfs.FS
 	queue *env.Queue
+
+	// shrinkCount is the number of shrinks that have been selected and have not ended.
+	shrinkCount atomic.Int32
 
 	// Only tasks of queue use these.
 	retry           noSpaceRetry
@@ -101,8 +58,7 @@ func (s *segmentSet) openSegment(number segmentNumber) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := s.fs.Open(s.getPath(number))
-	return &segment{number: number, fileBytes: info.Size(), file: file}, err
+	return &segment{number: number, fs: s.fs, path: s.getPath(number), fileBytes: info.Size()}, nil
 }
 
 func (s *segmentSet) createFile(number segmentNumber) error {
@@ -181,12 +137,11 @@ func (s *segmentSet) maintainFiles() {
 // freeSegment renames the first obsolete segment to next, or deletes it.
 func (s *segmentSet) freeSegment(old *segment, next segmentNumber, shouldRecycle bool) error {
 	s.log.options.Runtime.HitFailpoint("raftlog.before-free-segment")
-	err := old.close(errSegmentFreed)
-	switch {
-	case err != nil:
-	case shouldRecycle:
+	old.close(errSegmentFreed)
+	var err error
+	if shouldRecycle {
 		err = s.fs.Rename(s.getPath(old.number), s.getPath(next))
-	default:
+	} else {
 		err = s.fs.Remove(s.getPath(old.number))
 	}
 	if err != nil {
@@ -249,7 +204,7 @@ func (s *segmentSet) trimSpares() {
 		spare := s.spares[last]
 		s.spares = s.spares[:last]
 		s.mu.Unlock()
-		if err := errors.Join(spare.close(errSegmentFreed), s.fs.Remove(s.getPath(spare.number))); err != nil {
+		if err := s.fs.Remove(spare.path); err != nil {
 			s.log.fail(err)
 		}
 		s.syncNames()
@@ -288,21 +243,17 @@ func (s *segmentSet) getDiskBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (s *segmentSet) close(done func(error)) {
+func (s *segmentSet) close(done func()) {
 	s.queue.Post(func() {
 		s.isClosed = true
 		s.retry.cancel()
 		s.scheduleSpareTrim(0)
-		done(s.closeFiles())
+		s.mu.Lock()
+		segments := slices.Concat(s.obsolete, s.live)
+		s.mu.Unlock()
+		for _, segment := range segments {
+			segment.close(ErrClosed)
+		}
+		done()
 	})
-}
-
-func (s *segmentSet) closeFiles() (err error) {
-	s.mu.Lock()
-	segments := slices.Concat(s.obsolete, s.live, s.spares)
-	s.mu.Unlock()
-	for _, segment := range segments {
-		err = errors.Join(err, segment.close(ErrClosed))
-	}
-	return err
 }

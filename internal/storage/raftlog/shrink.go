@@ -1,53 +1,63 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"sort"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 const shrinkFileName = "shrink.tmp"
 
-// minShrinkGain is the least ratio of a segment to the live entries that a shrink copies.
-const minShrinkGain = 4
+const (
+	// minShrinkGain is the least factor by which a shrink reduces a segment, or the part of it that a reader of one group reads.
+	minShrinkGain = 4
+	// maxPendingShrinks bounds how long a spare segment waits behind shrinks.
+	maxPendingShrinks = 8
+)
 
 // extentMap has an element for the offset of each live entry of a segment. A shrink sets it to the entry's new extent.
 type extentMap map[int64]extent
 
+// segmentUsage is the size of a segment's live entries, and of those of its largest group.
+type segmentUsage struct{ liveBytes, maxGroupBytes int64 }
+
 // ShrinkSegments starts to drop the data of dead entries from the segments that are older than
 // the newest keepBytes, and hold little else. It is for segments that cannot be freed yet.
 // Every mutation stays, with each entry's index and term, so a replay ends in the same state.
-func (l *Log) ShrinkSegments(keepBytes int64) {
+//
+// A shrink also sorts a segment by group. Otherwise each group's catch-up reads the entries of all.
+// With maySort, that alone is a reason for it.
+func (l *Log) ShrinkSegments(keepBytes int64, maySort bool) {
 	s, groups, firstKept := l.segments, l.listGroups(), l.segments.findFirstKept(keepBytes)
 	s.mu.Lock()
 	segments := slices.Clone(s.live)
 	s.mu.Unlock()
+	segments = slices.DeleteFunc(segments, func(old *segment) bool { return old.number >= firstKept })
+	usages := make([]segmentUsage, len(segments))
+	for _, g := range groups {
+		g.addUsage(usages, firstKept)
+	}
 	var tasks []func()
-	for _, old := range segments {
-		if old.number >= firstKept || old.isShrunk.Load() {
-			continue
-		}
-		var liveBytes int64
-		visitSlots(groups, old, func(slots []slot) {
-			last := &slots[len(slots)-1]
-			liveBytes += last.bytesBefore + int64(last.extent.length) - slots[0].bytesBefore
-		})
-		if minShrinkGain*liveBytes > l.options.SegmentBytes || old.isShrunk.Swap(true) {
+	for position, old := range segments {
+		usage := usages[position]
+		if !old.isWorthShrinking(usage, l.options.SegmentBytes, maySort) || s.shrinkCount.Load() >= maxPendingShrinks || old.isShrinking.Swap(true) {
 			continue
 		}
 		live := extentMap{}
-		visitSlots(groups, old, func(slots []slot) {
-			for i := range slots {
-				live[slots[i].extent.offset] = extent{}
-			}
-		})
+		for _, g := range groups {
+			g.addLiveOffsets(live, old)
+		}
+		s.shrinkCount.Add(1)
 		tasks = append(tasks, func() {
-			if err := s.shrinkSegment(old, live); err != nil {
+			defer s.shrinkCount.Add(-1)
+			if err := s.shrinkSegment(old, live, usage.liveBytes); err != nil {
 				l.options.Logger.Warn("cannot shrink a segment of the raft log", "segment", old.number.String(), "error", err)
-				l.options.Runtime.After(spareTimeout, func() { old.isShrunk.Store(false) })
+				l.options.Runtime.After(spareTimeout, func() { old.isShrinking.Store(false) })
 			}
 		})
 	}
@@ -62,20 +72,57 @@ func (l *Log) ShrinkSegments(keepBytes int64) {
 	})
 }
 
-// visitSlots passes each group's live entries in a sealed segment, if it has any, under the group's mutex.
-func visitSlots(groups []*Group, sealed *segment, visit func([]slot)) {
-	for _, g := range groups {
-		g.mu.Lock()
-		start := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].segmentNumber() >= sealed.number })
-		if end := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].segmentNumber() > sealed.number }); end > start {
-			visit(g.slots[start:end])
+func (s *segment) isWorthShrinking(usage segmentUsage, fullBytes int64, maySort bool) bool {
+	if s.isShrunk {
+		return minShrinkGain*usage.liveBytes < s.shrunkLiveBytes
+	}
+	return minShrinkGain*usage.liveBytes <= fullBytes || maySort && minShrinkGain*usage.maxGroupBytes <= fullBytes
+}
+
+// addUsage adds g's live entries to usages, which describes the consecutive segments that end before limit.
+func (g *Group) addUsage(usages []segmentUsage, limit segmentNumber) {
+	first := limit - segmentNumber(len(usages))
+	for number := max(first, g.getFirstSegment(limit)); number < limit; number++ {
+		usage, byteCount := &usages[number-first], g.countBytesInSegment(number)
+		usage.liveBytes, usage.maxGroupBytes = usage.liveBytes+byteCount, max(usage.maxGroupBytes, byteCount)
+	}
+}
+
+func (g *Group) countBytesInSegment(number segmentNumber) int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	after, _ := g.findLastIndexBefore(number)
+	through, _ := g.findLastIndexBefore(number + 1)
+	return g.countBytesAfter(after) - g.countBytesAfter(through)
+}
+
+// addLiveOffsets adds g's live entries in a sealed segment to live.
+func (g *Group) addLiveOffsets(live extentMap, sealed *segment) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	after, _ := g.findLastIndexBefore(sealed.number)
+	for _, s := range g.iterateSlots(after + 1) {
+		if s.segment != sealed {
+			break
 		}
-		g.mu.Unlock()
+		live[s.extent.offset] = extent{}
+	}
+}
+
+// relocate moves g's entries from old to their extents in shrunk.
+func (g *Group) relocate(old, shrunk *segment, live extentMap) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.packed.relocate(shrunk, live)
+	for i := 0; i < len(g.slots) && g.slots[i].segmentNumber() <= old.number; i++ {
+		if s := &g.slots[i]; s.segment == old {
+			s.segment, s.extent = shrunk, live[s.extent.offset]
+		}
 	}
 }
 
 // shrinkSegment replaces old's file atomically. After a crash, either version is valid.
-func (s *segmentSet) shrinkSegment(old *segment, live extentMap) error {
+func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64) error {
 	s.mu.Lock()
 	isLive, usedBytes := old.number >= s.live[0].number, old.usedBytes
 	s.mu.Unlock()
@@ -91,32 +138,30 @@ func (s *segmentSet) shrinkSegment(old *segment, live extentMap) error {
 		return err
 	}
 	temporaryPath := s.fs.PathJoin(s.log.options.Directory, shrinkFileName)
-	if err := diskio.WriteFile(s.fs, temporaryPath, content, diskio.LogCategory); err != nil {
+	// Unlike the log's own writes, this one is paced, so that it delays no sync.
+	if err := diskio.WriteFile(s.fs, temporaryPath, content, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	shrunk := &segment{number: old.number, usedBytes: int64(len(content)), fileBytes: int64(len(content))}
-	if shrunk.file, err = s.fs.Open(temporaryPath); err != nil {
-		return err
+	shrunk := &segment{
+		number: old.number, fs: s.fs, path: old.path, usedBytes: int64(len(content)), fileBytes: int64(len(content)),
+		isShrunk: true, shrunkLiveBytes: liveBytes,
 	}
-	if err := s.fs.Rename(temporaryPath, s.getPath(old.number)); err != nil {
-		return errors.Join(err, shrunk.file.Close())
-	}
-	s.syncNames()
-	s.replaceSegment(old, shrunk, live)
-	if len(live) == 0 {
-		err = shrunk.close(errSegmentFreed)
-	}
-	// A read that still has an old extent then looks its entry up again.
-	return errors.Join(err, old.close(errSegmentFreed))
+	// A read with an old extent must get the old file, or else look its entry up again.
+	return old.runWithFile(func() error {
+		if err := s.fs.Rename(temporaryPath, old.path); err != nil {
+			return err
+		}
+		s.syncNames()
+		s.replaceSegment(old, shrunk, live)
+		old.close(errSegmentFreed)
+		return nil
+	})
 }
 
 func (s *segmentSet) replaceSegment(old, shrunk *segment, live extentMap) {
-	shrunk.isShrunk.Store(true)
-	visitSlots(s.log.listGroups(), old, func(slots []slot) {
-		for i := range slots {
-			slots[i].segment, slots[i].extent = shrunk, live[slots[i].extent.offset]
-		}
-	})
+	for _, g := range s.log.listGroups() {
+		g.relocate(old, shrunk, live)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, segments := range [...][]*segment{s.obsolete, s.live} {
@@ -126,39 +171,60 @@ func (s *segmentSet) replaceSegment(old, shrunk *segment, live extentMap) {
 	}
 }
 
+// locatedMutation is a mutation with the extents of its entries.
+type locatedMutation struct {
+	mutation
+	extents []extent
+}
+
 // dropEntryData returns one batch with the mutations of the sealed segment that begins at start,
-// and the data of only the entries in live.
+// sorted by group, and the data of only the entries in live.
 func dropEntryData(content []byte, start batchAddress, live extentMap) ([]byte, error) {
+	mutations, header, err := readSealedSegment(content, start)
+	if err != nil {
+		return nil, err
+	}
 	buffer := make([]byte, batchHeaderBytes)
-	for address := start; ; {
-		header, ok := decodeBatchHeader(content, address)
-		if !ok || !header.hasValidPayload(content) {
-			return nil, fmt.Errorf("%w: the batch at offset %d is invalid", ErrCorrupt, address.Offset)
-		}
-		payload := header.newDecoder(content)
-		for payload.offset < len(payload.data) {
-			m, oldExtents, err := payload.readMutation()
-			if err != nil {
-				return nil, err
-			}
+	for _, shard := range slices.Sorted(maps.Keys(mutations)) {
+		for _, m := range mutations[shard] {
 			for i, entry := range m.entries {
-				if _, isLive := live[oldExtents[i].offset]; !isLive {
+				if _, isLive := live[m.extents[i].offset]; !isLive {
 					entry.Data = nil
 				}
 			}
 			var extents []extent
 			buffer, extents = m.appendTo(buffer, nil)
-			for i, old := range oldExtents {
+			for i, old := range m.extents {
 				if _, isLive := live[old.offset]; isLive {
 					live[old.offset] = extents[i]
 				}
 			}
 		}
+	}
+	header.Address = start
+	buffer = header.finishPayload(buffer)
+	header.encodeInto(buffer)
+	return buffer, nil
+}
+
+// readSealedSegment returns each group's mutations in order, and the header of the last batch.
+func readSealedSegment(content []byte, address batchAddress) (map[ids.ShardID][]locatedMutation, batchHeader, error) {
+	mutations := map[ids.ShardID][]locatedMutation{}
+	for {
+		header, ok := decodeBatchHeader(content, address)
+		if !ok || !header.hasValidPayload(content) {
+			return nil, header, fmt.Errorf("%w: the batch at offset %d is invalid", ErrCorrupt, address.Offset)
+		}
+		payload := header.newDecoder(content)
+		for payload.offset < len(payload.data) {
+			m, extents, err := payload.readMutation()
+			if err != nil {
+				return nil, header, err
+			}
+			mutations[m.shard] = append(mutations[m.shard], locatedMutation{m, extents})
+		}
 		if address.Offset = roundUpToBlock(int64(payload.offset)); header.IsSealed {
-			header.Address = start
-			buffer = header.finishPayload(buffer)
-			header.encodeInto(buffer)
-			return buffer, nil
+			return mutations, header, nil
 		}
 	}
 }
