@@ -37,3 +37,6 @@ In both histories the node holds an entry of 729ebc2 above the epoch that its pe
 would also end the refusals that protect its other shards.
 
 **Cost.** Nine bytes in the identity, and two for each peer.
+
+**Since then,** [each upgrade from 729ebc2](supported-releases.md) has the two nodes exchange a message while the third voter is up.
+`TestUpgradeWithAllNodesStoppedCorrectsEpochFromBeforeRollback` replaces the expected failure.

@@ -19,3 +19,5 @@
 - The offer does not say whether the sender's tables are compressed, so the stream's size is unknown until its end.
 - A failed transfer gives only a lower bound, just above the free space. Planning by it would delete the store too.
 - Never deleting a store for such a sender would bring back HANG-1 for all uncompressed stores.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

@@ -1,4 +1,4 @@
-# HANG-42: beside a broken link, a restarted node does not count during an upgrade (partly fixed)
+# HANG-42: beside a broken link, a restarted node does not count during an upgrade
 
 **Found by** the model tester of a609fb0, on real processes, with `restart-beside-broken-link.sh` and `upgrade-beside-broken-link.sh`.
 In both cases `cluster status --wait` kept waiting, and named no cause. If the node at the link's other end then stops, the shards stop too. No write was lost.
@@ -26,3 +26,5 @@ Only the leader reaches both, and 7744f2b relays no epoch.
 **Tests.** `TestStatusNamesCauseOfDegradedShard`. `TestKnownBugRestartOfEarlierReleaseBesideBrokenLinkIsNotCounted` and
 `TestKnownBugUpgradeBesideBrokenLinkCountsNoEarlierRelease` are expected to fail. The first used to fail for another reason too:
 the simulated old node waited in this release's recovery. It now skips that wait, as 7744f2b does.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

@@ -23,3 +23,5 @@ While a node that shares no shard was down, sharing started 2.5 s late. Since [L
 **Cost.** Two bytes in each node's record, and no periodic message. If the registry lags behind a rollback, values are shared until that node's first reply.
 
 **Still open.** Beside a silent node that shares no shard, and that the registry marks neither upgraded nor dead, the first 2.5 s of conflicts log every value: `TestKnownBugSilentNodeOfUnknownReleaseDelaysValueSharing`. Two fixes were rejected by reasoning. Without the wait, a live node of 729ebc2 would meet shared values, which is LOAD-26. Pinging such nodes before any conflict would make every upgraded node ping every other one throughout an upgrade.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

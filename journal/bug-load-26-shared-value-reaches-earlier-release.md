@@ -23,3 +23,5 @@ The model tester of 7a5c875 found that it widened this bug. A node without repli
 **Tests.** `TestReleaseCheckerFollowsRegisteredRollback` and `TestRegisteredRollbackRestartsReplyTimeout` fail without it. The tester's `rollback-shares-values.sh` failed 3 of 3 runs before, and passes 3 of 3.
 
 **Cost.** A node that is rolled back and then falls silent delays the sharing once more, by 2.5 s.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

@@ -32,3 +32,5 @@ A model tester ran four real nodes, with 1,000 writes/s and no relays. At each c
 | All upgraded | 0 of 24 | 1.3 s |
 
 The cause was not traced, and no test shows it. Probably a voter of an earlier release takes no part in replacing the leader.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

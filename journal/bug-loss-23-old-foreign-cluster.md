@@ -23,3 +23,5 @@ This is from the source of 7744f2b; none of these was built.
 **Cost.** Two short connections for each dial of a node of 7744f2b.
 
 **Test.** `TestClientDoesNotFollowAddressIntoClusterOfOldRelease` in `test/operations`.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

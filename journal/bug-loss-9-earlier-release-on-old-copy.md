@@ -94,3 +94,5 @@ leader, because 7744f2b moves its pings to another connection while it sends ent
 **Cost.** After each start of a peer on 7744f2b, and each of its own beside one, a node has an empty entry committed in
 the shards that they share. If the third voter fails before that, the shard waits for it or for `node confirm-disk`. A stopped or
 idle node of 7744f2b recovers at its next start if this release has started on its machine, for any node.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

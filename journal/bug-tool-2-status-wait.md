@@ -11,3 +11,5 @@
 **Test.** `TestShardIsDegradedUnlessItSurvivesTheLossOfANode`.
 
 **Cost.** At version 1 a status contacts every node that leads a shard.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.

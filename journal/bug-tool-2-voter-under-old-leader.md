@@ -37,3 +37,5 @@
 **Cost.** One more pass over the node's replicas for each report.
 
 **Still open.** A node that itself runs 7744f2b reports no such list, and its system leader overwrites the reported replica count. Refusing to trust it would never return behind a load balancer: `TestKnownBugStatusWaitTrustsEarlierReleaseThatItCannotAsk`.
+
+**Since then,** nodes older than 7502f6a are [refused](supported-releases.md). That closes the cases above that need one, whose code and tests are deleted.
