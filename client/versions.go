@@ -2,12 +2,9 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/finchline/splitkv/internal/base/keys"
 )
@@ -40,14 +37,10 @@ func (c *Client) GetLastVersion(ctx context.Context) (lastVersion uint64, _ erro
 	return lastVersion, nil
 }
 
-// CheckConditionalLoads returns a RejectedError if any shard's leader runs a release that
-// cannot load conditionally. It writes to every shard's log, but changes no record.
-func (c *Client) CheckConditionalLoads(ctx context.Context) error {
-	return c.visitShardStarts(func(starts []string) error {
-		_, err := c.raiseVersionsConditionally(ctx, starts, 0)
-		return err
-	})
-}
+// CheckConditionalLoads sends every shard a conditional load that changes no record.
+//
+// Deprecated: Every release that this client connects to accepts them.
+func (c *Client) CheckConditionalLoads(ctx context.Context) error { return c.RaiseVersions(ctx, 0) }
 
 // visitShardStarts passes the first key of every shard to send, which must send a request for each.
 func (c *Client) visitShardStarts(send func(starts []string) error) error {
@@ -70,40 +63,11 @@ func (c *Client) visitShardStarts(send func(starts []string) error) error {
 	return nil
 }
 
-// takeVersions makes the shards of starts assign a version above version.
+// takeVersions makes the shards of starts assign a version above version. It loads each of starts with a condition that fails.
 func (c *Client) takeVersions(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
-	results, err := c.raiseVersionsConditionally(ctx, starts, version)
-	if rejected, ok := errors.AsType[*RejectedError](err); ok && rejected.Reason == ReasonInvalid {
-		return c.raiseVersionsUnconditionally(ctx, starts, version)
-	}
-	return results, err
-}
-
-// raiseVersionsConditionally loads each of starts with a condition that fails.
-func (c *Client) raiseVersionsConditionally(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
 	records := make([]Record, len(starts))
 	for index, start := range starts {
 		records[index] = Record{Key: start, Version: version}
 	}
 	return c.LoadEach(ctx, records, slices.Repeat([]uint64{math.MaxUint64}, len(records)))
-}
-
-// raiseVersionsUnconditionally serves nodes of cluster version 1, which have no conditional
-// load. It loads an expired record at an unused key just after each of starts.
-func (c *Client) raiseVersionsUnconditionally(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
-	suffix := "\x00\x00" + rand.Text()
-	records := make([]Record, len(starts))
-	for index, start := range starts {
-		records[index] = Record{Key: start + suffix, Version: version, ExpiresAt: time.UnixMicro(1)}
-	}
-	results, err := c.LoadEach(ctx, records, nil)
-	if err != nil {
-		return nil, err
-	}
-	for _, start := range starts {
-		if route := c.selector.Routes.Lookup([]byte(start + suffix)); route == nil || !route.Shard.Range().Contains([]byte(start)) {
-			return nil, fmt.Errorf("found no unused key in the shard that starts at %.100q; upgrade every node first", start)
-		}
-	}
-	return results, nil
 }

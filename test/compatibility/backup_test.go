@@ -8,7 +8,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // backUpWithRelease returns a backup that release took of its own cluster, after command.
@@ -55,14 +54,4 @@ func TestFirstReleaseVerifiesBackupOfRestoredCluster(t *testing.T) {
 	_, directory := backUpRestoredCluster(t, release, "put", "seat", "sold")
 	output, err := exec.CommandContext(harness.NewContext(t), release, "restore", "--verify-only", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-}
-
-func TestKnownBugRestoreCommandOfEarlierReleaseLetsRetryApplyTwice(t *testing.T) {
-	release, increment := harness.BuildRelease(t, "729ebc2"), []string{"incr", "sold", "--idempotency-key", "order-1"}
-	_, directory := backUpRestoredCluster(t, harness.BuildRelease(t, "7744f2b"), increment...)
-	target := harness.StartCluster(t, localcluster.Options{NodeCount: 1})
-	output, err := exec.CommandContext(harness.NewContext(t), release, "--endpoints", target.Endpoints()[0], "restore", directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	harness.RunOn(t, target, increment...)
-	knownbugs.ExpectFailure(t, "LOSS-16", harness.RunOn(t, target, "get", "sold").RequireSuccess(t) != "1\n", "the retry applied twice")
 }

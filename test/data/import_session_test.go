@@ -1,12 +1,9 @@
 package data_test
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,20 +16,26 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-// killedImportStore writes only appliedKeys of its import's first load, and reports no outcome.
+// killedImportStore lets its import write only the records before end, and reports no outcome for them.
 type killedImportStore struct {
 	*client.Client
-	appliedKeys []string
+	end     string
+	applied chan struct{}
+	cancel  context.CancelFunc
 }
 
-func (s killedImportStore) LoadInSession(
-	ctx context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, _ []uint64,
-) ([]client.LoadResult, error) {
-	applied := slices.DeleteFunc(slices.Clone(records), func(record client.Record) bool { return !slices.Contains(s.appliedKeys, record.Key) })
-	if _, err := s.Client.LoadInSession(ctx, session, versionTag, applied, make([]uint64, len(applied))); err != nil {
-		return nil, err
+func (s killedImportStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	records := request.Load.ListRecords()
+	if len(records) == 0 {
+		s.Client.Submit(request, timeout, done)
+		return
 	}
-	return slices.Repeat([]client.LoadResult{{Outcome: pb.Outcome_OUTCOME_UNKNOWN}}, len(records)), io.ErrUnexpectedEOF
+	if string(records[0].Key) < s.end {
+		s.Client.Submit(request, timeout, func(*pb.Response) { close(s.applied) })
+	}
+	<-s.applied
+	s.cancel()
+	done(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN})
 }
 
 func formatLines(value string, keys ...string) string {
@@ -43,23 +46,45 @@ func formatLines(value string, keys ...string) string {
 	return lines.String()
 }
 
+// The deleted key "h" lies in the right child of the shard that holds its mark.
 func TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport(t *testing.T) {
-	cluster, checkpoint := startCluster(t, 3, "m"), filepath.Join(t.TempDir(), "checkpoint")
-	store, input := connect(t, cluster.Endpoints()...), formatLines("held", "a", "h", "n", "t")
-	_, err := backup.Import(t.Context(), killedImportStore{store, []string{"a", "h"}}, strings.NewReader(input),
-		backup.ImportOptions{CheckpointPath: checkpoint}, new(backup.Progress))
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	splitAt(t, cluster, "f")
-	splitAt(t, cluster, "s")
-	harness.RunOn(t, cluster, "import", writeFile(t, formatLines("paid", "b", "i", "o", "u"))).RequireSuccess(t)
-	require.NoError(t, store.Delete(t.Context(), "h", client.IfPresent()))
+	for cut, checkpoint := range map[string]string{"link": filepath.Join(t.TempDir(), "checkpoint"), "copy": ""} {
+		cluster := startCluster(t, 3, "m")
+		store, input := connect(t, cluster.Endpoints()...), formatLines("held", "a", "h", "n", "t")
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := backup.Import(ctx, killedImportStore{store, "m", make(chan struct{}), cancel}, strings.NewReader(input),
+			backup.ImportOptions{CheckpointPath: checkpoint}, new(backup.Progress))
+		require.ErrorAs(t, err, new(*client.UnknownError))
+		harness.RunOn(t, cluster, "shard", "split", "2", "--at", "f", "--cut", cut).RequireSuccess(t)
+		splitAt(t, cluster, "s")
+		harness.RunOn(t, cluster, "import", writeFile(t, formatLines("paid", "b", "i", "o", "u"))).RequireSuccess(t)
+		require.NoError(t, store.Delete(t.Context(), "h", client.IfPresent()))
 
-	harness.RunOn(t, cluster, "import", writeFile(t, input), "--checkpoint", checkpoint).RequireFailure(t, exitConflict, "did not write 1 records")
-	var keys []string
-	for _, record := range scanAll(t, store) {
-		keys = append(keys, record.Key)
+		if resumed := harness.RunOn(t, cluster, "import", writeFile(t, input), "--checkpoint", checkpoint); checkpoint != "" {
+			resumed.RequireSuccess(t)
+		} else {
+			resumed.RequireFailure(t, exitConflict, "did not write 1 records")
+		}
+		var keys []string
+		for _, record := range scanAll(t, store) {
+			keys = append(keys, record.Key)
+		}
+		require.Equal(t, []string{"a", "b", "i", "n", "o", "t", "u"}, keys)
+		harness.RunOn(t, cluster, "import", writeFile(t, input), "--restart").RequireSuccess(t)
+		require.Len(t, scanAll(t, store), 8)
 	}
-	require.Equal(t, []string{"a", "b", "i", "n", "o", "t", "u"}, keys)
+}
+
+func TestLoadSessionLeavesReceiptsUntilTheyAreDeleted(t *testing.T) {
+	store, session := connect(t, startCluster(t, 1, "m").Endpoints()...), &client.LoadSession{ID: "session"}
+	_, err := store.LoadInSession(t.Context(), session, 1, []client.Record{{Key: "a"}, {Key: "n"}}, nil)
+	require.NoError(t, err)
+	for _, expectedCount := range []int{2, 0} {
+		receipts, err := store.FenceLoads(t.Context(), session)
+		require.NoError(t, err)
+		require.Len(t, receipts, expectedCount)
+		require.NoError(t, store.DeleteLoadReceipts(t.Context(), session))
+	}
 }
 
 func TestImportFencesDelayedLoadOfEarlierImport(t *testing.T) {
@@ -83,36 +108,7 @@ func TestImportFencesDelayedLoadOfEarlierImport(t *testing.T) {
 
 func TestImportRepeatedWithoutCheckpointWritesLastLine(t *testing.T) {
 	cluster, held, sold := startCluster(t, 1), formatLines("held", "seat"), formatLines("sold", "seat")
-	harness.RunOn(t, cluster, "import", writeFile(t, held+"{\n"+sold)).RequireFailure(t, exitFailure, "line 2")
+	harness.RunOn(t, cluster, "import", writeFile(t, held+"{\n"+sold)).RequireFailure(t, exitUsage, "line 2")
 	harness.RunOn(t, cluster, "import", writeFile(t, held+sold)).RequireSuccess(t)
 	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
-}
-
-// racingStore deletes the key of its import's first expired line just before the load, and reports no outcome.
-type racingStore struct{ *client.Client }
-
-func (s racingStore) LoadInSession(
-	ctx context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
-) ([]client.LoadResult, error) {
-	if records[0].ExpiresAt.IsZero() {
-		return s.Client.LoadInSession(ctx, session, versionTag, records, expectedVersions)
-	}
-	if err := s.Delete(ctx, records[0].Key, client.IfPresent()); err != nil {
-		return nil, err
-	}
-	_, err := s.Client.LoadInSession(ctx, session, versionTag, records, expectedVersions)
-	return []client.LoadResult{{Outcome: pb.Outcome_OUTCOME_UNKNOWN}}, cmp.Or(err, io.ErrUnexpectedEOF)
-}
-
-func TestResumedImportDoesNotTakeClientsDeleteForItsOwn(t *testing.T) {
-	cluster, checkpoint := startCluster(t, 1), filepath.Join(t.TempDir(), "checkpoint")
-	store, chunkSeparator := connect(t, cluster.Endpoints()...), "\n"+strings.Repeat(" ", 1<<20)+"\n"
-	input := strings.Join([]string{
-		formatLines("free", "seat"), `{"key":"seat","value":"held","expires_at":"2020-01-01T00:00:00Z"}`, formatLines("sold", "seat"),
-	}, chunkSeparator)
-	_, err := backup.Import(t.Context(), racingStore{store}, strings.NewReader(input),
-		backup.ImportOptions{CheckpointPath: checkpoint}, new(backup.Progress))
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	harness.RunOn(t, cluster, "import", writeFile(t, input), "--checkpoint", checkpoint).RequireFailure(t, exitConflict, "did not write 1 records")
-	require.Empty(t, scanAll(t, store))
 }

@@ -84,11 +84,10 @@ func TestConditionalLoadKeepsRecordsBeyondOneFetch(t *testing.T) {
 func TestResumeWithOtherArgumentsIsRefused(t *testing.T) {
 	cluster, other := startCluster(t, 1), startCluster(t, 1)
 	const lines = `{"key":"account/1","value":"a"}` + "\n" + `{"key":"cart/1","value":"c"}` + "\n"
-	checkpoint, exported := filepath.Join(t.TempDir(), "checkpoint"), filepath.Join(t.TempDir(), "export")
-	harness.RunOn(t, cluster, "import", writeFile(t, lines+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, exitFailure, "line 3")
-	path := writeFile(t, lines)
-	harness.RunOn(t, other, "import", path, "--checkpoint", checkpoint).RequireFailure(t, exitConflict, "but this is cluster")
-	harness.RunOn(t, cluster, "import", path, "--checkpoint", checkpoint, "--overwrite").RequireFailure(t, exitConflict, "--overwrite=false")
+	exported := filepath.Join(t.TempDir(), "export")
+	checkpoint := writeFile(t, `{"format_version":4,"cluster_id":"other","generation":"1"}`)
+	harness.RunOn(t, cluster, "import", writeFile(t, lines), "--checkpoint", checkpoint).RequireFailure(t, exitConflict, "but this is cluster")
+	harness.RunOn(t, cluster, "import", writeFile(t, lines)).RequireSuccess(t)
 
 	harness.RunOn(t, cluster, "export", "--prefix", "cart/", exported).RequireSuccess(t)
 	harness.RunOn(t, cluster, "export", exported, "--resume").RequireFailure(t, exitConflict, "cannot resume")
@@ -140,12 +139,9 @@ func TestVersionAssignedAfterExportConflictsAfterImport(t *testing.T) {
 	}
 }
 
-func TestBadLineIsUsageErrorOnlyIfImportChangedNothing(t *testing.T) {
+func TestBadLineIsUsageErrorAndChangesNothing(t *testing.T) {
 	cluster, checkpoint := startCluster(t, 1), filepath.Join(t.TempDir(), "checkpoint")
-	held, released := formatLines("held", "seat"), `{"key":"seat","value":"held","expires_at":"2020-01-01T00:00:00Z"}`+"\n"
-	for _, expectedCode := range []int{exitFailure, exitUsage} {
-		harness.RunOn(t, cluster, "import", writeFile(t, held+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, expectedCode, "line 2")
-	}
-	harness.RunOn(t, cluster, "import", writeFile(t, held+released+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, exitFailure, "line 3")
+	harness.RunOn(t, cluster, "import", writeFile(t, formatLines("held", "seat")+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, exitUsage, "line 2")
 	require.Empty(t, harness.RunOn(t, cluster, "export").RequireSuccess(t))
+	require.NoFileExists(t, checkpoint)
 }

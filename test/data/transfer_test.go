@@ -62,9 +62,9 @@ func TestImportAndExport(t *testing.T) {
 
 	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 	harness.RunOn(t, source, "import", writeFile(t, input+"{\n"), "--checkpoint",
-		checkpoint).RequireFailure(t, exitFailure, "line 30002: invalid JSON")
+		checkpoint).RequireFailure(t, exitUsage, "line 30002: invalid JSON")
 	resumed := harness.RunOn(t, source, "import", writeFile(t, input+lastLine), "--checkpoint", checkpoint, "-o", "json")
-	require.Equal(t, 1.0, decodeObject(t, resumed.RequireSuccess(t))["record_count"])
+	require.Equal(t, 30_002.0, decodeObject(t, resumed.RequireSuccess(t))["record_count"])
 
 	exported := harness.RunOn(t, source, "export").RequireSuccess(t)
 	require.Equal(t, 30_001, strings.Count(exported, "\n"))

@@ -426,6 +426,68 @@ func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
+type LoadMarkRequest_Action int32
+
+const (
+	LoadMarkRequest_ACTION_UNSPECIFIED LoadMarkRequest_Action = 0
+	LoadMarkRequest_ACTION_READ        LoadMarkRequest_Action = 1
+	// Creates the mark if it is absent.
+	LoadMarkRequest_ACTION_CREATE LoadMarkRequest_Action = 2
+	// Handles a prefix of the load's records, and skips those that have expired. If the
+	// shard does not own the first, its key becomes the mark's only child start.
+	LoadMarkRequest_ACTION_ADVANCE LoadMarkRequest_Action = 3
+	// Sets child_starts.
+	LoadMarkRequest_ACTION_DIVIDE LoadMarkRequest_Action = 4
+	LoadMarkRequest_ACTION_DELETE LoadMarkRequest_Action = 5
+)
+
+// Enum value maps for LoadMarkRequest_Action.
+var (
+	LoadMarkRequest_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_READ",
+		2: "ACTION_CREATE",
+		3: "ACTION_ADVANCE",
+		4: "ACTION_DIVIDE",
+		5: "ACTION_DELETE",
+	}
+	LoadMarkRequest_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_READ":        1,
+		"ACTION_CREATE":      2,
+		"ACTION_ADVANCE":     3,
+		"ACTION_DIVIDE":      4,
+		"ACTION_DELETE":      5,
+	}
+)
+
+func (x LoadMarkRequest_Action) Enum() *LoadMarkRequest_Action {
+	p := new(LoadMarkRequest_Action)
+	*p = x
+	return p
+}
+
+func (x LoadMarkRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LoadMarkRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_splitkv_v1_kv_proto_enumTypes[7].Descriptor()
+}
+
+func (LoadMarkRequest_Action) Type() protoreflect.EnumType {
+	return &file_api_splitkv_v1_kv_proto_enumTypes[7]
+}
+
+func (x LoadMarkRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LoadMarkRequest_Action.Descriptor instead.
+func (LoadMarkRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22, 0}
+}
+
 type Replica_Role int32
 
 const (
@@ -467,11 +529,11 @@ func (x Replica_Role) String() string {
 }
 
 func (Replica_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[7].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[8].Descriptor()
 }
 
 func (Replica_Role) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[7]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[8]
 }
 
 func (x Replica_Role) Number() protoreflect.EnumNumber {
@@ -480,7 +542,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Record struct {
@@ -2101,8 +2163,11 @@ type LoadRequest struct {
 	ExpectedVersions []uint64 `protobuf:"varint,4,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	// Set by a restore, in place of records. They ascend by partition, then by key.
 	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,10,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
-	// Set by an import, with conditional_records.
-	Session       *LoadSession `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	// Requires conditional_records.
+	Session *LoadSession `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	// Set by an import. conditional_records then have no expected_versions: each is written
+	// if its key is absent, and is a conflict if its key has another value or expiry.
+	Mark          *LoadMarkRequest `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2179,6 +2244,195 @@ func (x *LoadRequest) GetSession() *LoadSession {
 	return nil
 }
 
+func (x *LoadRequest) GetMark() *LoadMarkRequest {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+// LoadMarkRequest reads or changes one LoadMark. Repeating a request changes nothing.
+type LoadMarkRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action LoadMarkRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=splitkv.v1.LoadMarkRequest_Action" json:"action,omitempty"`
+	// The first key of the mark's range. The mark is stored with this key's partition.
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// 1 to 64 bytes, unique in that partition.
+	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The last three actions have no effect unless this is the mark's generation.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The version of the last response for this mark. An advance has no effect
+	// if the shard may have handled a probe since; see LoadSession.
+	ShardVersion uint64 `protobuf:"varint,5,opt,name=shard_version,json=shardVersion,proto3" json:"shard_version,omitempty"`
+	// They ascend, and there are at most 32.
+	ChildStarts   [][]byte `protobuf:"bytes,6,rep,name=child_starts,json=childStarts,proto3" json:"child_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadMarkRequest) Reset() {
+	*x = LoadMarkRequest{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadMarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadMarkRequest) ProtoMessage() {}
+
+func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadMarkRequest.ProtoReflect.Descriptor instead.
+func (*LoadMarkRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LoadMarkRequest) GetAction() LoadMarkRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return LoadMarkRequest_ACTION_UNSPECIFIED
+}
+
+func (x *LoadMarkRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *LoadMarkRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *LoadMarkRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LoadMarkRequest) GetShardVersion() uint64 {
+	if x != nil {
+		return x.ShardVersion
+	}
+	return 0
+}
+
+func (x *LoadMarkRequest) GetChildStarts() [][]byte {
+	if x != nil {
+		return x.ChildStarts
+	}
+	return nil
+}
+
+// LoadMark is a hidden row that records how far one range of a sorted input has been loaded.
+// It is written atomically with the records. An advance or a division has no effect unless
+// its first key is above last_key, and the mark has no child_starts.
+type LoadMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that the mark's creation took.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The high-water key: the last that has been handled.
+	LastKey []byte `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// If set, the rest of the range belongs to other marks, which start at these keys.
+	ChildStarts [][]byte `protobuf:"bytes,3,rep,name=child_starts,json=childStarts,proto3" json:"child_starts,omitempty"`
+	// These describe the handled records that were not written.
+	ExpiredCount        int64  `protobuf:"varint,4,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	ConflictCount       int64  `protobuf:"varint,5,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
+	FirstConflictingKey []byte `protobuf:"bytes,6,opt,name=first_conflicting_key,json=firstConflictingKey,proto3" json:"first_conflicting_key,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LoadMark) Reset() {
+	*x = LoadMark{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadMark) ProtoMessage() {}
+
+func (x *LoadMark) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadMark.ProtoReflect.Descriptor instead.
+func (*LoadMark) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LoadMark) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LoadMark) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *LoadMark) GetChildStarts() [][]byte {
+	if x != nil {
+		return x.ChildStarts
+	}
+	return nil
+}
+
+func (x *LoadMark) GetExpiredCount() int64 {
+	if x != nil {
+		return x.ExpiredCount
+	}
+	return 0
+}
+
+func (x *LoadMark) GetConflictCount() int64 {
+	if x != nil {
+		return x.ConflictCount
+	}
+	return 0
+}
+
+func (x *LoadMark) GetFirstConflictingKey() []byte {
+	if x != nil {
+		return x.FirstConflictingKey
+	}
+	return nil
+}
+
 // LoadSession lets a later process settle a load, and learn whether it applied.
 //
 // A load whose first expected version is 2^64 - 1 is a probe. A shard handles no record of a
@@ -2205,7 +2459,7 @@ type LoadSession struct {
 
 func (x *LoadSession) Reset() {
 	*x = LoadSession{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2471,7 @@ func (x *LoadSession) String() string {
 func (*LoadSession) ProtoMessage() {}
 
 func (x *LoadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2484,7 @@ func (x *LoadSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
 func (*LoadSession) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoadSession) GetId() []byte {
@@ -2287,7 +2541,7 @@ type LoadSessionStatus struct {
 
 func (x *LoadSessionStatus) Reset() {
 	*x = LoadSessionStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2553,7 @@ func (x *LoadSessionStatus) String() string {
 func (*LoadSessionStatus) ProtoMessage() {}
 
 func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2566,7 @@ func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
 func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoadSessionStatus) GetShardStart() []byte {
@@ -2352,7 +2606,7 @@ type LoadReceipt struct {
 
 func (x *LoadReceipt) Reset() {
 	*x = LoadReceipt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2618,7 @@ func (x *LoadReceipt) String() string {
 func (*LoadReceipt) ProtoMessage() {}
 
 func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2631,7 @@ func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
 func (*LoadReceipt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadReceipt) GetVersion() uint64 {
@@ -2422,7 +2676,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2688,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2701,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -2508,7 +2762,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2774,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2787,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Request) GetId() uint64 {
@@ -2631,6 +2885,8 @@ type Response struct {
 	ConflictingIndexes []uint32 `protobuf:"varint,20,rep,packed,name=conflicting_indexes,json=conflictingIndexes,proto3" json:"conflicting_indexes,omitempty"`
 	// Load: set for a session's probe, and if the shard handled no record of a session's load.
 	Session *LoadSessionStatus `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
+	// Load with a mark: that mark after the request. Its generation is zero if it is absent.
+	Mark *LoadMark `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
 	Routes []*Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Set when the leader's advice differs from the request's relay_advice_id.
@@ -2649,7 +2905,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2917,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2930,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2775,6 +3031,13 @@ func (x *Response) GetSession() *LoadSessionStatus {
 	return nil
 }
 
+func (x *Response) GetMark() *LoadMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 func (x *Response) GetRoutes() []*Route {
 	if x != nil {
 		return x.Routes
@@ -2830,7 +3093,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3105,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3118,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -2884,7 +3147,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3159,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3172,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -2946,7 +3209,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3221,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3234,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -3001,7 +3264,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3276,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3289,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -3065,7 +3328,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3340,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3353,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -3145,7 +3408,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3420,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3433,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -3229,7 +3492,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3504,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3517,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -3297,7 +3560,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3572,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3585,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -3358,7 +3621,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3633,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3646,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3581,7 +3844,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
 	"\breplayed\x18\x06 \x01(\bR\breplayed\x12,\n" +
-	"\arecords\x182 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xe0\x02\n" +
+	"\arecords\x182 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\x91\x03\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
 	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12C\n" +
@@ -3589,7 +3852,33 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x11expected_versions\x18\x04 \x03(\x04R\x10expectedVersions\x12N\n" +
 	"\x13idempotency_results\x18\n" +
 	" \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x121\n" +
-	"\asession\x18\v \x01(\v2\x17.splitkv.v1.LoadSessionR\asession\"\xda\x01\n" +
+	"\asession\x18\v \x01(\v2\x17.splitkv.v1.LoadSessionR\asession\x12/\n" +
+	"\x04mark\x18P \x01(\v2\x1b.splitkv.v1.LoadMarkRequestR\x04mark\"\xdb\x02\n" +
+	"\x0fLoadMarkRequest\x12:\n" +
+	"\x06action\x18\x01 \x01(\x0e2\".splitkv.v1.LoadMarkRequest.ActionR\x06action\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rshard_version\x18\x05 \x01(\x04R\fshardVersion\x12!\n" +
+	"\fchild_starts\x18\x06 \x03(\fR\vchildStarts\"~\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vACTION_READ\x10\x01\x12\x11\n" +
+	"\rACTION_CREATE\x10\x02\x12\x12\n" +
+	"\x0eACTION_ADVANCE\x10\x03\x12\x11\n" +
+	"\rACTION_DIVIDE\x10\x04\x12\x11\n" +
+	"\rACTION_DELETE\x10\x05\"\xe8\x01\n" +
+	"\bLoadMark\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\blast_key\x18\x02 \x01(\fR\alastKey\x12!\n" +
+	"\fchild_starts\x18\x03 \x03(\fR\vchildStarts\x12#\n" +
+	"\rexpired_count\x18\x04 \x01(\x03R\fexpiredCount\x12%\n" +
+	"\x0econflict_count\x18\x05 \x01(\x03R\rconflictCount\x122\n" +
+	"\x15first_conflicting_key\x18\x06 \x01(\fR\x13firstConflictingKey\"\xda\x01\n" +
 	"\vLoadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vshard_start\x18\x02 \x01(\fR\n" +
@@ -3629,7 +3918,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
-	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xb7\x06\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xe1\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -3646,7 +3935,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"snapshotId\x12!\n" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12/\n" +
 	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x127\n" +
-	"\asession\x18\x16 \x01(\v2\x1d.splitkv.v1.LoadSessionStatusR\asession\x12)\n" +
+	"\asession\x18\x16 \x01(\v2\x1d.splitkv.v1.LoadSessionStatusR\asession\x12(\n" +
+	"\x04mark\x18P \x01(\v2\x14.splitkv.v1.LoadMarkR\x04mark\x12)\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
@@ -3737,136 +4027,142 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_kv_proto_rawDescData
 }
 
-var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
-	(TxnState)(0),             // 0: splitkv.v1.TxnState
-	(Outcome)(0),              // 1: splitkv.v1.Outcome
-	(Condition_Kind)(0),       // 2: splitkv.v1.Condition.Kind
-	(Mutation_Kind)(0),        // 3: splitkv.v1.Mutation.Kind
-	(TxnPhase_Kind)(0),        // 4: splitkv.v1.TxnPhase.Kind
-	(TxnResolution_Kind)(0),   // 5: splitkv.v1.TxnResolution.Kind
-	(Failure_Reason)(0),       // 6: splitkv.v1.Failure.Reason
-	(Replica_Role)(0),         // 7: splitkv.v1.Replica.Role
-	(*Record)(nil),            // 8: splitkv.v1.Record
-	(*GetRequest)(nil),        // 9: splitkv.v1.GetRequest
-	(*GetResponse)(nil),       // 10: splitkv.v1.GetResponse
-	(*BatchGetRequest)(nil),   // 11: splitkv.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),  // 12: splitkv.v1.BatchGetResponse
-	(*ScanRequest)(nil),       // 13: splitkv.v1.ScanRequest
-	(*ScanResponse)(nil),      // 14: splitkv.v1.ScanResponse
-	(*Condition)(nil),         // 15: splitkv.v1.Condition
-	(*Mutation)(nil),          // 16: splitkv.v1.Mutation
-	(*WriteID)(nil),           // 17: splitkv.v1.WriteID
-	(*PutRequest)(nil),        // 18: splitkv.v1.PutRequest
-	(*DeleteRequest)(nil),     // 19: splitkv.v1.DeleteRequest
-	(*IncrementRequest)(nil),  // 20: splitkv.v1.IncrementRequest
-	(*TxnRequest)(nil),        // 21: splitkv.v1.TxnRequest
-	(*TxnAttempt)(nil),        // 22: splitkv.v1.TxnAttempt
-	(*TxnPhase)(nil),          // 23: splitkv.v1.TxnPhase
-	(*TxnParticipant)(nil),    // 24: splitkv.v1.TxnParticipant
-	(*LockHolder)(nil),        // 25: splitkv.v1.LockHolder
-	(*TxnResolution)(nil),     // 26: splitkv.v1.TxnResolution
-	(*Failure)(nil),           // 27: splitkv.v1.Failure
-	(*WriteResponse)(nil),     // 28: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),       // 29: splitkv.v1.LoadRequest
-	(*LoadSession)(nil),       // 30: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil), // 31: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),       // 32: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil), // 33: splitkv.v1.IdempotencyResult
-	(*Request)(nil),           // 34: splitkv.v1.Request
-	(*Response)(nil),          // 35: splitkv.v1.Response
-	(*RelayAdvice)(nil),       // 36: splitkv.v1.RelayAdvice
-	(*Relay)(nil),             // 37: splitkv.v1.Relay
-	(*RequestBatch)(nil),      // 38: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 39: splitkv.v1.ResponseBatch
-	(*Replica)(nil),           // 40: splitkv.v1.Replica
-	(*Shard)(nil),             // 41: splitkv.v1.Shard
-	(*Route)(nil),             // 42: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),  // 43: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil), // 44: splitkv.v1.GetRoutesResponse
+	(TxnState)(0),               // 0: splitkv.v1.TxnState
+	(Outcome)(0),                // 1: splitkv.v1.Outcome
+	(Condition_Kind)(0),         // 2: splitkv.v1.Condition.Kind
+	(Mutation_Kind)(0),          // 3: splitkv.v1.Mutation.Kind
+	(TxnPhase_Kind)(0),          // 4: splitkv.v1.TxnPhase.Kind
+	(TxnResolution_Kind)(0),     // 5: splitkv.v1.TxnResolution.Kind
+	(Failure_Reason)(0),         // 6: splitkv.v1.Failure.Reason
+	(LoadMarkRequest_Action)(0), // 7: splitkv.v1.LoadMarkRequest.Action
+	(Replica_Role)(0),           // 8: splitkv.v1.Replica.Role
+	(*Record)(nil),              // 9: splitkv.v1.Record
+	(*GetRequest)(nil),          // 10: splitkv.v1.GetRequest
+	(*GetResponse)(nil),         // 11: splitkv.v1.GetResponse
+	(*BatchGetRequest)(nil),     // 12: splitkv.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),    // 13: splitkv.v1.BatchGetResponse
+	(*ScanRequest)(nil),         // 14: splitkv.v1.ScanRequest
+	(*ScanResponse)(nil),        // 15: splitkv.v1.ScanResponse
+	(*Condition)(nil),           // 16: splitkv.v1.Condition
+	(*Mutation)(nil),            // 17: splitkv.v1.Mutation
+	(*WriteID)(nil),             // 18: splitkv.v1.WriteID
+	(*PutRequest)(nil),          // 19: splitkv.v1.PutRequest
+	(*DeleteRequest)(nil),       // 20: splitkv.v1.DeleteRequest
+	(*IncrementRequest)(nil),    // 21: splitkv.v1.IncrementRequest
+	(*TxnRequest)(nil),          // 22: splitkv.v1.TxnRequest
+	(*TxnAttempt)(nil),          // 23: splitkv.v1.TxnAttempt
+	(*TxnPhase)(nil),            // 24: splitkv.v1.TxnPhase
+	(*TxnParticipant)(nil),      // 25: splitkv.v1.TxnParticipant
+	(*LockHolder)(nil),          // 26: splitkv.v1.LockHolder
+	(*TxnResolution)(nil),       // 27: splitkv.v1.TxnResolution
+	(*Failure)(nil),             // 28: splitkv.v1.Failure
+	(*WriteResponse)(nil),       // 29: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),         // 30: splitkv.v1.LoadRequest
+	(*LoadMarkRequest)(nil),     // 31: splitkv.v1.LoadMarkRequest
+	(*LoadMark)(nil),            // 32: splitkv.v1.LoadMark
+	(*LoadSession)(nil),         // 33: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil),   // 34: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),         // 35: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil),   // 36: splitkv.v1.IdempotencyResult
+	(*Request)(nil),             // 37: splitkv.v1.Request
+	(*Response)(nil),            // 38: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 39: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 40: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 41: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 42: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 43: splitkv.v1.Replica
+	(*Shard)(nil),               // 44: splitkv.v1.Shard
+	(*Route)(nil),               // 45: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 46: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 47: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
-	8,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
-	8,  // 1: splitkv.v1.BatchGetResponse.records:type_name -> splitkv.v1.Record
-	8,  // 2: splitkv.v1.ScanResponse.records:type_name -> splitkv.v1.Record
+	9,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
+	9,  // 1: splitkv.v1.BatchGetResponse.records:type_name -> splitkv.v1.Record
+	9,  // 2: splitkv.v1.ScanResponse.records:type_name -> splitkv.v1.Record
 	2,  // 3: splitkv.v1.Condition.kind:type_name -> splitkv.v1.Condition.Kind
 	3,  // 4: splitkv.v1.Mutation.kind:type_name -> splitkv.v1.Mutation.Kind
-	15, // 5: splitkv.v1.PutRequest.condition:type_name -> splitkv.v1.Condition
-	17, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
-	15, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
-	17, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
-	17, // 9: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
-	15, // 10: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
-	16, // 11: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
-	17, // 12: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
-	23, // 13: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
+	16, // 5: splitkv.v1.PutRequest.condition:type_name -> splitkv.v1.Condition
+	18, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
+	16, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
+	18, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
+	18, // 9: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
+	16, // 10: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
+	17, // 11: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
+	18, // 12: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
+	24, // 13: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
 	4,  // 14: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
-	22, // 15: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
-	24, // 16: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	35, // 17: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
-	22, // 18: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
-	24, // 19: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
+	23, // 15: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
+	25, // 16: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
+	38, // 17: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	23, // 18: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
+	25, // 19: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
 	5,  // 20: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
-	22, // 21: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
-	24, // 22: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
+	23, // 21: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
+	25, // 22: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
 	6,  // 23: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
-	25, // 24: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
+	26, // 24: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
 	1,  // 25: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	8,  // 26: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	27, // 27: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	8,  // 28: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
-	8,  // 29: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	17, // 30: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	8,  // 31: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	33, // 32: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	30, // 33: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	32, // 34: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	21, // 35: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	11, // 36: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	13, // 37: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	29, // 38: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	26, // 39: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	43, // 40: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	1,  // 41: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	8,  // 42: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	27, // 43: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	8,  // 44: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	31, // 45: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	42, // 46: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	36, // 47: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 48: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	24, // 49: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	37, // 50: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	34, // 51: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	35, // 52: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	7,  // 53: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	40, // 54: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	41, // 55: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	42, // 56: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	9,  // 57: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	11, // 58: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	13, // 59: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	18, // 60: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	19, // 61: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	20, // 62: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	21, // 63: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	43, // 64: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	38, // 65: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	10, // 66: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	12, // 67: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	14, // 68: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	28, // 69: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	28, // 70: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	28, // 71: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	28, // 72: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	44, // 73: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	39, // 74: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	66, // [66:75] is the sub-list for method output_type
-	57, // [57:66] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	9,  // 26: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	28, // 27: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	9,  // 28: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	9,  // 29: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	18, // 30: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	9,  // 31: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	36, // 32: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	33, // 33: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	31, // 34: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
+	7,  // 35: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
+	35, // 36: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	22, // 37: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	12, // 38: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	14, // 39: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	30, // 40: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	27, // 41: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	46, // 42: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	1,  // 43: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	9,  // 44: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	28, // 45: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	9,  // 46: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	34, // 47: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	32, // 48: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	45, // 49: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	39, // 50: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 51: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	25, // 52: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	40, // 53: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	37, // 54: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	38, // 55: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	8,  // 56: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	43, // 57: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	44, // 58: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	45, // 59: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	10, // 60: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	12, // 61: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	14, // 62: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	19, // 63: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	20, // 64: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	21, // 65: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	22, // 66: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	46, // 67: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	41, // 68: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	11, // 69: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	13, // 70: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	15, // 71: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	29, // 72: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	29, // 73: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	29, // 74: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	29, // 75: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	47, // 76: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	42, // 77: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	69, // [69:78] is the sub-list for method output_type
+	60, // [60:69] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -3881,8 +4177,8 @@ func file_api_splitkv_v1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   37,
+			NumEnums:      9,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

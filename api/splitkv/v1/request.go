@@ -9,6 +9,9 @@ const DirectAdviceID = 1
 func (r *Request) IsRelayed() bool { return r.RelayAdviceId > DirectAdviceID }
 
 func (r *LoadRequest) getFirstKey() []byte {
+	if r.Mark != nil {
+		return r.Mark.Start
+	}
 	if len(r.IdempotencyResults) > 0 {
 		return r.IdempotencyResults[0].Partition
 	}

@@ -38,6 +38,7 @@ func (r *TxnRequest) summarizeWork() WorkSummary {
 func (r *LoadRequest) countElements() ElementCounts {
 	return ElementCounts{
 		Messages: len(r.Records) + len(r.ConditionalRecords) + len(r.IdempotencyResults), Integers: len(r.ExpectedVersions),
+		Keys: len(r.Mark.GetChildStarts()),
 	}
 }
 
@@ -48,7 +49,7 @@ func (r *LoadRequest) estimateBytes() (byteCount int) {
 	for _, result := range r.IdempotencyResults {
 		byteCount += rowOverheadBytes + result.SizeVT()
 	}
-	return byteCount
+	return byteCount + r.Mark.SizeVT()
 }
 
 func (r *LoadRequest) summarizeWork() WorkSummary {

@@ -182,22 +182,38 @@ func (r *ScanRequest) validate() error {
 }
 
 func (r *LoadRequest) validate() error {
+	if r.Mark != nil {
+		return cmp.Or(r.validateRecords(), r.validateMark())
+	}
 	if len(r.IdempotencyResults) > 0 && len(r.ListRecords())+len(r.ExpectedVersions) > 0 {
 		return errors.New("load has both records and idempotency results")
 	} else if len(r.IdempotencyResults) > 0 {
 		return cmp.Or(r.validateSession(), ValidateIdempotencyResults(r.IdempotencyResults))
 	}
-	records := r.ListRecords()
-	switch {
-	case len(records) == 0:
+	if len(r.ListRecords()) == 0 {
 		return errors.New("load has no record")
-	case len(r.Records) > 0 && len(r.ConditionalRecords) > 0:
-		return errors.New("load has both records and conditional_records")
 	}
-	if err := r.validateSession(); err != nil {
+	if err := cmp.Or(r.validateRecords(), r.validateSession()); err != nil {
 		return err
 	}
-	size := 0
+	return r.validateSenderRelease()
+}
+
+// validateSenderRelease refuses the load with which release 729ebc2, and no other, starts an epoch.
+// Its import sends loads that no probe fences, and its restore ignores missing idempotency results.
+func (r *LoadRequest) validateSenderRelease() error {
+	if first := r.ListRecords()[0]; len(r.ExpectedVersions) == 1 && r.ExpectedVersions[0] == 0 &&
+		string(first.Key) == "\x00" && first.ExpiresAtMicros == 1 && first.Version != 0 {
+		return errors.New("import, restore and RaiseVersions of release 729ebc2 are unsafe; use a command or client of the cluster's release")
+	}
+	return nil
+}
+
+func (r *LoadRequest) validateRecords() error {
+	if len(r.Records) > 0 && len(r.ConditionalRecords) > 0 {
+		return errors.New("load has both records and conditional_records")
+	}
+	records, size := r.ListRecords(), 0
 	for index, record := range records {
 		if err := ValidateRecord(record.GetKey(), record.GetValue()); err != nil {
 			return err

@@ -34,7 +34,7 @@ const (
 	FeatureFollowerReads = Feature(DevelopmentClusterVersion)
 
 	// FeatureSortedImport allows loads with a durable high-water key.
-	FeatureSortedImport = Feature(DevelopmentClusterVersion)
+	FeatureSortedImport = Feature(ClusterVersion3)
 
 	// FeatureFileSnapshots allows snapshots that are sent as files.
 	FeatureFileSnapshots = Feature(DevelopmentClusterVersion)

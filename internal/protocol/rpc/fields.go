@@ -26,6 +26,7 @@ const (
 
 	loadWriteIDField  = 2
 	loadVersionsField = 4
+	loadMarkField     = 80
 )
 
 // Field is one field of an encoded message. It is a varint if Content is nil.

@@ -174,10 +174,14 @@ func AcceptFrames(
 	conn.Reserve = nil
 	var self Welcome
 	var refusal error
-	if hello.WireVersion != wireVersion {
+	switch {
+	case hello.WireVersion != wireVersion:
 		refusal = status.Errorf(codes.FailedPrecondition, "caller speaks wire version %d, but this node speaks version %d",
 			hello.WireVersion, wireVersion)
-	} else {
+	case protocol == ProtocolKV && hello.MaxClusterVersion == 0: // Its import sends loads that nothing fences.
+		refusal = status.Error(codes.FailedPrecondition,
+			"commands and clients of release 7744f2b are unsafe; use a command or client of the cluster's release")
+	default:
 		self, refusal = checkHello(hello)
 	}
 	reply := status.Convert(refusal)

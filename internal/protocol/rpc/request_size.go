@@ -93,6 +93,10 @@ func (s *DecodedSize) countLoadField(field Field) error {
 				s.integerCount++
 			}
 		}
+	case field.Number == loadMarkField:
+		size, err := MeasureMessage(field.Content)
+		s.elementCount += size.elementCount
+		return err
 	case field.Number != loadWriteIDField:
 		s.elementCount++
 	}

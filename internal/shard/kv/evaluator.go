@@ -53,9 +53,10 @@ type Base struct {
 // every entry it has built will commit, so it must be discarded when the term
 // ends or a proposal is dropped. It is not safe for concurrent use.
 type Evaluator struct {
-	keyRange keys.Range
-	retries  *RetryTable
-	txns     *txntable.Table
+	keyRange       keys.Range
+	clusterVersion ids.ClusterVersion
+	retries        *RetryTable
+	txns           *txntable.Table
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
@@ -104,6 +105,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 
 // SetClusterVersion selects the format of the entries that begin afterwards.
 func (e *Evaluator) SetClusterVersion(version ids.ClusterVersion) {
+	e.clusterVersion = version
 	e.entry.Format = selectEntryFormat(version)
 }
 
@@ -202,6 +204,8 @@ func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error
 	case e.refuseLockedLoad(load, response):
 	case len(load.IdempotencyResults) > 0:
 		e.loadIdempotencyResults(load.IdempotencyResults, response)
+	case load.Mark != nil:
+		return e.evaluateMarkedLoad(write, response)
 	case load.Session != nil:
 		return e.evaluateSessionLoad(write, response)
 	default:
@@ -278,11 +282,11 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	return nil
 }
 
-func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
+// beginLoad sets the load's outcome. It returns the prefix of the records that the shard handles, and their version.
+func (e *Evaluator) beginLoad(write *Write, response *pb.Response) ([]*pb.Record, ids.Version) {
 	load := write.request.Load
 	records, effectBytes, highestVersion := load.Records, 0, uint64(0)
-	isConditional := len(load.ConditionalRecords) > 0
-	if isConditional {
+	if len(load.ConditionalRecords) > 0 {
 		records = load.ConditionalRecords[:len(write.operands)]
 	}
 	for index, loaded := range records {
@@ -296,11 +300,19 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 	if err := pb.ValidateLoadedVersion(highestVersion, e.ttlBase.Time()); err != nil {
 		response.Outcome = pb.Outcome_OUTCOME_REJECTED
 		response.Failure = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
-		return
+		return nil, 0
 	}
 	e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(highestVersion))
 	version := e.assignLoadVersion(load)
-	isConditional = isConditional && !load.Session.GetUnconditional()
+	response.Outcome = pb.Outcome_OUTCOME_APPLIED
+	response.Version, response.LoadedCount = uint64(version), uint32(len(records))
+	return records, version
+}
+
+func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
+	load := write.request.Load
+	records, version := e.beginLoad(write, response)
+	isConditional := len(load.ConditionalRecords) > 0 && !load.Session.GetUnconditional()
 	for index, loaded := range records {
 		key := hashKey(loaded.Key)
 		if isConditional && e.getRecord(key, &write.operands[index]).version != ids.Version(load.ExpectedVersions[index]) {
@@ -309,8 +321,6 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 		}
 		e.putRecord(key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
 	}
-	response.Outcome = pb.Outcome_OUTCOME_APPLIED
-	response.Version, response.LoadedCount = uint64(version), uint32(len(records))
 }
 
 // Purge deletes those of the expired rows that have not been written since

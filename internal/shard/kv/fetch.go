@@ -156,6 +156,8 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 		write.idempotency = newIdempotencyRow(txn)
 	} else if session := write.request.GetLoad().GetSession(); session != nil {
 		write.idempotency = newReceiptRow(session)
+	} else if mark := write.request.GetLoad().GetMark(); mark != nil {
+		write.idempotency = newMarkRow(mark)
 	}
 	if write.idempotency != nil {
 		write.idempotency.stored, err = f.readRecord(write.idempotency.key)

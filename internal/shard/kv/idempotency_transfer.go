@@ -30,8 +30,8 @@ func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.Idempo
 		if len(stored.value) > maxIdempotencyRowBytes {
 			return true // Earlier releases let a load store such a row. It is no transaction's result.
 		}
-		if stored.expiry == receiptExpiry {
-			return true // A load session does not continue in another cluster.
+		if stored.expiry == loadRowExpiry {
+			return true // An import does not continue in another cluster.
 		}
 		partition, idempotencyKey := keys.DecodeIdempotencyKey(storeKey)
 		return visit(&pb.IdempotencyResult{

@@ -13,8 +13,6 @@ import (
 // partition is the shard's first key. Shards never merge, so that key stays the first of some shard.
 const (
 	receiptKeyPrefix = "\x00load-receipt/"
-	// receiptExpiry is later than that of any transaction's result.
-	receiptExpiry ids.Timestamp = pb.MaxExpiryMicros
 	// maxConflictingKeyBytes bounds a receipt, which a probe's result repeats in the retry table.
 	maxConflictingKeyBytes = 64 << 10
 )
@@ -33,10 +31,11 @@ func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) err
 		response.Outcome, response.Version, response.Session = pb.Outcome_OUTCOME_APPLIED, uint64(e.entry.LastVersion), status
 		return nil
 	}
-	receipt, err := decodeReceipt(e.idempotency.get(row.hashedKey, &row.stored))
+	stored, err := decodeLoadRow(e.idempotency.get(row.hashedKey, &row.stored))
 	if err != nil {
 		return err
 	}
+	receipt := stored.GetSession().GetReceipt()
 	switch e.evaluateLoad(write, response); {
 	case response.LoadedCount == 0:
 	case load.IsProbe():
@@ -48,11 +47,7 @@ func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) err
 	default:
 		status = &pb.LoadSessionStatus{Receipt: extendReceipt(receipt, load.ConditionalRecords[:response.LoadedCount])}
 		status.Receipt.ConflictingKeys = listConflictingKeys(load.ConditionalRecords, response.ConflictingIndexes)
-		value := newResult(&pb.Response{Session: status}).appendTo(make([]byte, fingerprintBytes))
-		// With receiptExpiry as its LatestExpiry, the shard would sweep, and confirm the time of conditional writes, permanently.
-		latestExpiry := e.entry.LatestExpiry
-		e.putIdempotencyRow(row.hashedKey, record{ids.Version(response.Version), receiptExpiry, value})
-		e.entry.LatestExpiry = latestExpiry
+		e.putLoadRow(row.hashedKey, &pb.Response{Session: status})
 	}
 	return nil
 }
@@ -66,15 +61,6 @@ func listConflictingKeys(records []*pb.Record, indexes []uint32) (conflictingKey
 		conflictingKeys = append(conflictingKeys, records[index].Key)
 	}
 	return conflictingKeys
-}
-
-// decodeReceipt returns nil if stored is absent.
-func decodeReceipt(stored record) (*pb.LoadReceipt, error) {
-	if !stored.isPresent() {
-		return nil, nil
-	}
-	response, err := decodeIdempotencyRow(stored.value)
-	return response.Session.GetReceipt(), err
 }
 
 // extendReceipt returns the receipt after a load of records. previous may be nil.

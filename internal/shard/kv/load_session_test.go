@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func newSessionLoad(shardVersion, givenVersion uint64, keys ...string) *pb.LoadRequest {
@@ -125,14 +124,4 @@ func TestNewIdempotencyKeyIsRejectedWhileResultsAreMissing(t *testing.T) {
 	}
 	s.now = s.now.Add(time.Second)
 	require.Equal(t, []int64{2}, s.execute(unknown).Counters)
-}
-
-func TestKnownBugDelayedLoadOfEarlierImportCommandRecreatesKey(t *testing.T) {
-	s := newTestShard(t)
-	delayed := &pb.LoadRequest{ConditionalRecords: []*pb.Record{{Key: []byte("seat")}}, ExpectedVersions: []uint64{0}, WriteId: s.newWriteID(1, false)}
-	require.EqualValues(t, 1, s.executeLoad(newSessionLoad(s.executeLoad(newSessionProbe()).Version, 0, "seat")).LoadedCount)
-	s.execute(newDelete("seat"))
-	require.Zero(t, s.get("seat").Version)
-	s.executeLoad(delayed)
-	knownbugs.ExpectFailure(t, "LOSS-31", s.get("seat").Version != 0, "a load without a session recreated a key that was deleted after the next import")
 }

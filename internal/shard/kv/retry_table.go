@@ -24,7 +24,8 @@ type result struct {
 // IsOnlyVersion reports whether an evaluated write applied, and its response holds nothing but the version.
 func IsOnlyVersion(response *pb.Response) bool {
 	return response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 &&
-		!response.Replayed && response.Session == nil && len(response.Records) == 0 && response.TxnState == 0 && response.Participant == nil
+		!response.Replayed && response.Session == nil && response.Mark == nil &&
+		len(response.Records) == 0 && response.TxnState == 0 && response.Participant == nil
 }
 
 func newResult(response *pb.Response) result {

@@ -4,7 +4,7 @@
 // manifest. The pieces tile the key space. By default they all come from one
 // capture of the cluster, which the nodes keep while shards split and move.
 //
-// Import and export exchange JSON Lines with other programs. Both stream in
+// Import and export exchange JSON Lines with other programs. Both run in
 // bounded memory and can resume.
 package backup
 
@@ -17,14 +17,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
@@ -33,7 +32,6 @@ import (
 type Store interface {
 	Load(ctx context.Context, records []client.Record) error
 	LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error)
-	CheckConditionalLoads(ctx context.Context) error
 	GetLastVersion(ctx context.Context) (uint64, error)
 	RaiseVersions(ctx context.Context, version uint64) error
 	MarkResultsMissing(ctx context.Context, duration time.Duration) error
@@ -58,22 +56,8 @@ func hasEqualContent(a, b client.Record) bool {
 	return bytes.Equal(a.Value, b.Value) && min(a.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros) == min(b.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)
 }
 
-// Progress counts an operation's finished work. It may be read meanwhile.
-type Progress struct {
-	RecordCount atomic.Int64
-	// ByteCount counts bytes of the files read or written.
-	ByteCount atomic.Int64
-	// TotalBytes is the expected ByteCount, or zero if that is unknown.
-	TotalBytes atomic.Int64
-}
-
-func (p *Progress) add(recordCount, byteCount int) {
-	p.RecordCount.Add(int64(recordCount))
-	p.ByteCount.Add(int64(byteCount))
-}
-
 // repeatWhileOverloaded makes bulk work yield to a busy cluster rather than fail.
-// request must be harmless to repeat after a part of it has applied; users' records need loadAtMostOnce.
+// request must be harmless to repeat after a part of it has applied.
 func repeatWhileOverloaded(ctx context.Context, request func() error) error {
 	return adminclient.Poll(ctx, func() (bool, error) {
 		err := request()
@@ -123,32 +107,25 @@ func getLastVersion(ctx context.Context, store Store) (version uint64, err error
 		version, err = store.GetLastVersion(ctx)
 		return err
 	})
-	return version, explainLoadError(err)
+	return version, err
 }
 
 func raiseVersions(ctx context.Context, store Store, version uint64) error {
-	return explainLoadError(repeatWhileOverloaded(ctx, func() error { return store.RaiseVersions(ctx, version) }))
+	return repeatWhileOverloaded(ctx, func() error { return store.RaiseVersions(ctx, version) })
 }
 
-// checkConditionalLoads returns errOldRelease before any record is written, instead of after some shards have taken theirs.
-func checkConditionalLoads(ctx context.Context, store Store) error {
-	return explainLoadError(repeatWhileOverloaded(ctx, func() error { return store.CheckConditionalLoads(ctx) }))
+// listRoutePage returns the first routes of span, from one node's cache.
+func listRoutePage(ctx context.Context, store Store, span keys.Range) (routes []*pb.Route, err error) {
+	err = repeatWhileOverloaded(ctx, func() error {
+		response, err := submitRequest(ctx, store, &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: span.Start, End: span.End}})
+		routes = response.GetRoutes()
+		return err
+	})
+	return routes, err
 }
 
 // ErrPartlyWritten marks a node's refusal of a load after the command may have written other records.
 var ErrPartlyWritten = errors.New("some records may have been written")
-
-var errOldRelease = errors.New("a node's release can only overwrite records; finish the upgrade first")
-
-const noRecordMessage = "load has no record"
-
-// explainLoadError recognizes a node of cluster version 1, which does not know the field of conditional records.
-func explainLoadError(err error) error {
-	if rejected, ok := errors.AsType[*client.RejectedError](err); ok && strings.Contains(rejected.Message, noRecordMessage) {
-		return fmt.Errorf("%w: %w", errOldRelease, err)
-	}
-	return err
-}
 
 // visitRecords reads keys in batches that bound the memory, as a value may have 1 MiB.
 func visitRecords(ctx context.Context, store Store, keys []string, visit func(client.Record) error) error {

@@ -3,26 +3,57 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadCheckpointRefusesNewerFormat(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "checkpoint")
-	require.NoError(t, (&checkpoint{FormatVersion: checkpointVersion + 1}).save(path))
-	_, err := readCheckpoint(path, "cluster", false)
-	require.ErrorContains(t, err, "is not an import checkpoint of format version 1")
+func TestImportRefusesAndKeepsFileThatIsNotItsCheckpoint(t *testing.T) {
+	for content, expectedError := range map[string]string{
+		`{"format_version":5}`: "is not an import checkpoint",
+		firstLine:              "is not an import checkpoint",
+		`{"format_version":3,"cluster_id":"cluster","byte_count":36}`: "finish the import with the release that began it",
+	} {
+		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "checkpoint")
+		require.NoError(t, os.WriteFile(path, []byte(content), fileMode))
+		require.ErrorContains(t, runImport(t, cluster, strings.NewReader(firstLine), path, new(Progress)), expectedError)
+		require.Empty(t, cluster.records)
+		kept, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, content, string(kept))
+	}
 }
 
-func TestCheckpointOverwritesNoOtherFile(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "orders")
-	require.NoError(t, os.WriteFile(path+".tmp", []byte(firstLine), fileMode))
-	require.NoError(t, (&checkpoint{FormatVersion: checkpointVersion}).save(path))
-	content, err := os.ReadFile(path + ".tmp")
+func TestImportResumesOnlyWithItsInputClusterAndOptions(t *testing.T) {
+	cluster, other, options := newFakeCluster(), newFakeCluster(), newCheckpointOptions(t)
+	other.id = "other"
+	_, err := importText(interruptAt(t, cluster, "1", false), cluster, firstLine, options)
+	require.Error(t, err)
+	_, err = importText(t.Context(), cluster, firstLine+secondLine, options)
+	require.ErrorContains(t, err, "the input differs")
+	_, err = importText(t.Context(), other, firstLine, options)
+	require.ErrorContains(t, err, "but this is cluster")
+	_, err = importText(t.Context(), cluster, firstLine, ImportOptions{CheckpointPath: options.CheckpointPath, Overwrite: true})
+	require.ErrorContains(t, err, "--overwrite=false")
+	require.Empty(t, cluster.records)
+
+	require.NoError(t, runImport(t, cluster, strings.NewReader(firstLine), options.CheckpointPath, new(Progress)))
+	entries, err := os.ReadDir(filepath.Dir(options.CheckpointPath))
 	require.NoError(t, err)
-	require.Equal(t, []byte(firstLine), content)
-	entries, err := os.ReadDir(filepath.Dir(path))
-	require.NoError(t, err)
-	require.Len(t, entries, 2)
+	require.Empty(t, entries)
+}
+
+func TestCheckpointOfFinishedImportWritesNothing(t *testing.T) {
+	cluster, options := newFakeCluster(), newCheckpointOptions(t)
+	_, err := importText(interruptAt(t, cluster, "1", false), cluster, firstLine, options)
+	require.Error(t, err)
+	require.NoError(t, runImport(t, cluster, strings.NewReader(firstLine), "", new(Progress)))
+	cluster.deleteKey("a")
+	for range 2 {
+		omissions, err := importText(t.Context(), cluster, firstLine, options)
+		require.NoError(t, err)
+		require.Equal(t, Omissions{MissingCount: 1}, omissions)
+		require.Empty(t, cluster.records)
+	}
 }

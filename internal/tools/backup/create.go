@@ -24,8 +24,6 @@ type Source interface {
 	ListRoutes(ctx context.Context, span keys.Range) ([]*pb.Route, error)
 	CaptureCluster(ctx context.Context) (*pb.CaptureClusterResponse, error)
 	RetainCapture(ctx context.Context, node ids.NodeID, request *pb.RetainCaptureRequest) (*pb.RetainCaptureResponse, error)
-	// SendsIdempotencyResults reports whether ReadShard on node includes them.
-	SendsIdempotencyResults(ctx context.Context, node ids.NodeID) (bool, error)
 	// ReadShard passes each message of Admin.ReadShard on node to visit.
 	ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error
 }

@@ -77,7 +77,7 @@ func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Pi
 		}
 		err = status.Error(codes.Unavailable, "no route is known")
 		for _, node := range listReplicaNodes(routes) {
-			if piece, err = w.writeLivePiece(ctx, node, start); err == nil {
+			if piece, err = w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start}); err == nil {
 				return true, nil
 			}
 			if _, isRemote := status.FromError(err); isRemote && piece.ShardID != 0 && restartCount < maxPieceRestarts {
@@ -90,22 +90,6 @@ func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Pi
 		}
 		return false, err
 	})
-	return piece, err
-}
-
-// writeLivePiece asks for the node's release on both sides of the read, because the node may restart with another.
-func (w pieceWriter) writeLivePiece(ctx context.Context, node ids.NodeID, start []byte) (Piece, error) {
-	sendsResults, err := w.source.SendsIdempotencyResults(ctx, node)
-	if err != nil {
-		return Piece{}, err
-	}
-	piece, err := w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start})
-	if err == nil && sendsResults {
-		if sendsResults, err = w.source.SendsIdempotencyResults(ctx, node); err != nil {
-			w.progress.add(-piece.RecordCount, -piece.ByteCount)
-		}
-	}
-	piece.LacksIdempotencyResults = piece.LacksIdempotencyResults || !sendsResults
 	return piece, err
 }
 

@@ -32,7 +32,7 @@ func TestRepeatedImportsDoNotAccumulateOffsets(t *testing.T) {
 		require.Greater(t, version, lastVersion)
 		lastVersion = version
 	}
-	require.Less(t, lastVersion, uint64(41+2*minImportOffset+importCount*(importVersionStep+1)))
+	require.Less(t, lastVersion, uint64(41+2*minImportOffset+3*importCount))
 }
 
 func TestImportStartsEpochInShardsThatItDoesNotWrite(t *testing.T) {

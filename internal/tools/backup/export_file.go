@@ -131,7 +131,7 @@ func findResumePoint(file *io.SectionReader) (keptBytes int64, lastKey, nextKey 
 
 // readTail returns a window of file that ends at endOffset, and has room for the longest line.
 func readTail(file io.ReaderAt, endOffset int64) (tail []byte, tailOffset int64, err error) {
-	tailOffset = max(endOffset-3*maxLineBytes, 0)
+	tailOffset = max(endOffset-3*recordjson.MaxLineBytes, 0)
 	tail = make([]byte, endOffset-tailOffset)
 	_, err = io.ReadFull(io.NewSectionReader(file, tailOffset, endOffset-tailOffset), tail)
 	return tail, tailOffset, err

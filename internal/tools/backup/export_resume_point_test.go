@@ -16,7 +16,7 @@ import (
 
 func TestExportResumesAtStartOfLastPartition(t *testing.T) {
 	value := bytes.Repeat([]byte("v"), pb.MaxValueBytes)
-	for _, recordCount := range []int{1, 4 * maxLineBytes / len(value)} {
+	for _, recordCount := range []int{1, 4 * recordjson.MaxLineBytes / len(value)} {
 		t.Run(fmt.Sprint(recordCount), func(t *testing.T) {
 			var content bytes.Buffer
 			output := bufio.NewWriter(&content)

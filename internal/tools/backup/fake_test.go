@@ -35,13 +35,11 @@ type fakeCluster struct {
 	injectFault func(part []client.Record) (isApplied bool, err error)
 	// clockOffset is the error of GetClusterTime.
 	clockOffset time.Duration
-	// receipts is keyed by the session's ID, and then by the shard's start.
-	receipts map[string]map[string]*pb.LoadReceipt
-	// fenceCount counts the probes of all shards.
-	fenceCount             int
+	// marks is keyed by ID.
+	marks map[string]*pb.LoadMark
+	// fenceCount counts the probes of all shards, and stands in for the version in a response to a mark.
+	fenceCount             uint64
 	missingResultsDuration time.Duration
-	// assignsEveryVersion means that plain writes do not skip tagged versions, as in earlier releases.
-	assignsEveryVersion bool
 }
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {
@@ -49,7 +47,7 @@ func newFakeCluster(splitKeys ...string) *fakeCluster {
 	c := &fakeCluster{
 		records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed,
 		beforeRead: succeed, captures: map[uint64]*fakeCluster{}, logTime: time.Unix(1e9, 0),
-		receipts: map[string]map[string]*pb.LoadReceipt{},
+		marks: map[string]*pb.LoadMark{},
 	}
 	for _, key := range splitKeys {
 		c.split(key)
@@ -87,6 +85,7 @@ func (c *fakeCluster) listRecords(start, end string) []client.Record {
 func (c *fakeCluster) RaiseVersions(_ context.Context, version uint64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.fenceCount++
 	for start, lastVersion := range c.lastVersions {
 		c.lastVersions[start] = max(lastVersion, version)
 	}
@@ -129,6 +128,8 @@ func (c *fakeCluster) Submit(request *pb.Request, _ time.Duration, done func(*pb
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	if request.GetRoutes != nil {
 		response.Routes, _ = c.ListRoutes(context.Background(), keys.Range{Start: request.GetRoutes.Start, End: request.GetRoutes.End})
+	} else if request.Load.Mark != nil {
+		response = c.submitMarkedLoad(request.Load)
 	} else {
 		c.results = append(c.results, request.Load.IdempotencyResults...)
 		response.LoadedCount = uint32(len(request.Load.IdempotencyResults))
@@ -158,10 +159,6 @@ func (c *fakeCluster) RetainCapture(_ context.Context, _ ids.NodeID, request *pb
 		delete(c.captures, request.CaptureId)
 	}
 	return &pb.RetainCaptureResponse{}, nil
-}
-
-func (*fakeCluster) SendsIdempotencyResults(context.Context, ids.NodeID) (bool, error) {
-	return true, nil
 }
 
 func (c *fakeCluster) ReadShard(

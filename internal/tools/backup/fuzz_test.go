@@ -21,26 +21,23 @@ const (
 	secondLine = `{"key":"b","value":"2","version":2}` + "\n"
 )
 
-// An import skips only lines whose checksum the checkpoint holds.
+// Whatever the checkpoint holds, an import that reports no omission has written every line.
 func FuzzImportCheckpoint(f *testing.F) {
-	valid := checkpoint{FormatVersion: checkpointVersion, ClusterID: newFakeCluster().ClusterID(), Overwrite: true}
-	valid.addLines([]byte(firstLine), 1)
-	seed, err := json.Marshal(valid)
-	require.NoError(f, err)
-	f.Add(seed)
-	f.Add([]byte(`{"format_version":2,"cluster_id":"cluster","overwrite":true,"byte_count":-1}`))
+	f.Add([]byte(`{"format_version":4,"cluster_id":"cluster","generation":"7"}`))
+	f.Add([]byte(`{"format_version":3,"cluster_id":"cluster","byte_count":36}`))
+	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		path := filepath.Join(t.TempDir(), "checkpoint")
+		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "checkpoint")
 		require.NoError(t, os.WriteFile(path, data, fileMode))
-		cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: path, Overwrite: true}
-		saved, _ := readCheckpoint(path, valid.ClusterID, true)
-		if _, err := Import(t.Context(), cluster, strings.NewReader(firstLine+secondLine), options, new(Progress)); err != nil {
+		omissions, err := Import(t.Context(), cluster, strings.NewReader(firstLine+secondLine), ImportOptions{CheckpointPath: path}, new(Progress))
+		if err == nil {
+			require.Len(t, cluster.records, 2-int(omissions.MissingCount))
 			return
 		}
-		var skipped checkpoint
-		skipped.addLines([]byte(firstLine + secondLine)[:saved.ByteCount], 0)
-		require.True(t, skipped.CRC32 == saved.CRC32 && saved.ClusterID == valid.ClusterID)
-		require.Len(t, cluster.records, strings.Count((firstLine + secondLine)[saved.ByteCount:], lineStart))
+		require.Empty(t, cluster.records)
+		kept, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, data, kept)
 	})
 }
 

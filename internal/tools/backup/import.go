@@ -1,129 +1,141 @@
 package backup
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
 
-// LineError reports the first bad line of an import. All lines before it have
-// been imported, and none after it.
-type LineError struct {
-	// Number counts from 1.
-	Number int
-	Err    error
-	// HasSentRecords is false if this run has changed no record.
-	HasSentRecords bool
+// LineStore is the part of client.Client that import and export use.
+type LineStore interface {
+	Store
+	ClusterID() string
 }
-
-func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Number, e.Err) }
-func (e *LineError) Unwrap() error { return e.Err }
 
 // ImportOptions configures Import.
 type ImportOptions struct {
-	// CheckpointPath, unless empty, is where Import records its position and resumes from.
-	// The file is deleted once the input has ended, unless a new import could undo a delete.
+	// CheckpointPath, unless empty, names the import until it has finished. A run that finds
+	// this file trusts the work of the earlier runs. Any other compares it with the cluster.
 	CheckpointPath string
-	// HistoryDirectory, unless empty, is where an unfinished import leaves the proof of which records are its own.
-	HistoryDirectory string
+	// SpoolDirectory is as in recordsort.Options.
+	SpoolDirectory string
 	// Overwrite replaces existing records that differ from the input's.
 	Overwrite bool
-	// Notify, if set, receives a message for each key of Omissions.MissingCount,
-	// and with Overwrite also for each key of Omissions.ConflictCount.
+	// Restart abandons an unfinished import of the same input, unless the checkpoint names one.
+	Restart bool
+	// Notify, if set, receives a message if the run continues another, and for each key of Omissions.MissingCount.
 	Notify func(message string)
 }
 
-// Omissions counts the records of an input that were not imported.
+// Omissions counts the keys of an input whose last line was not imported.
 type Omissions struct {
 	ExpiredCount int64 `json:"expired_count"`
-	// ConflictCount counts those whose key has a different record, which was kept.
+	// ConflictCount counts those that have a different record, which was kept.
 	ConflictCount int64 `json:"conflict_count"`
 	// ConflictingKey is the lowest of those keys.
 	ConflictingKey []byte `json:"conflicting_key_base64,omitempty"`
-	// MissingCount counts those whose key stays absent, because a client may have deleted it during the import.
+	// MissingCount counts those that stay absent, because a client may have deleted them after an earlier run.
 	MissingCount int64 `json:"missing_count"`
 }
 
-// Import loads the JSON Lines of input, which may be compressed with gzip. It applies
-// no line twice. Its result includes the runs that the checkpoint records.
-func Import(ctx context.Context, store LineStore, input io.Reader, options ImportOptions, progress *Progress) (Omissions, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	state, err := openImportState(ctx, store.ClusterID(), options)
-	if err != nil {
-		return Omissions{}, err
+func (o *Omissions) addCounts(other Omissions) {
+	if other.ConflictCount > 0 && (o.ConflictCount == 0 || bytes.Compare(other.ConflictingKey, o.ConflictingKey) < 0) {
+		o.ConflictingKey = bytes.Clone(other.ConflictingKey)
 	}
-	defer state.close()
-	if input, err = decompressInput(ctx, input, progress); err != nil {
-		return Omissions{}, err
-	}
-	loader := &lineLoader{
-		store: store, state: state, expiry: expiryChecker{store: store}, overwrite: options.Overwrite, notify: options.Notify,
-		offset: drawEpochOffset(minImportOffset), session: &client.LoadSession{ID: state.SessionID},
-	}
-	defer loader.endSession(ctx)
-	if err := importLines(ctx, loader, input, progress); err != nil {
-		return Omissions{}, err
-	}
-	if err := state.history.finishRuns(); err != nil {
-		return Omissions{}, err
-	}
-	omissions, err := reportOmissions(ctx, state, options)
-	if err != nil || options.CheckpointPath == "" || omissions.MissingCount > 0 || options.Overwrite && omissions.ConflictCount > 0 {
-		return omissions, err
-	}
-	return omissions, state.removeCheckpoint()
+	o.ExpiredCount += other.ExpiredCount
+	o.ConflictCount += other.ConflictCount
+	o.MissingCount += other.MissingCount
 }
 
-func importLines(ctx context.Context, loader *lineLoader, input io.Reader, progress *Progress) error {
-	state := loader.state
-	var position chunkPosition
-	startedLines, err := state.skipPrefix(input, io.MultiWriter(state.history, &position))
+// Import validates the JSON Lines of source, and then writes the last line of each key at most once.
+// If an import of the same lines is unfinished, it continues that one, and its result covers all of their runs.
+func Import(ctx context.Context, store LineStore, source io.Reader, options ImportOptions, progress *Progress) (Omissions, error) {
+	if options.Notify == nil {
+		options.Notify = func(string) {}
+	}
+	checkpoint, err := openCheckpoint(options.CheckpointPath, store.ClusterID(), options.Overwrite)
 	if err != nil {
+		return Omissions{}, err
+	}
+	defer checkpoint.close()
+	progress.startPhase("validated", progress.TotalBytes.Load())
+	input, err := recordsort.Sort(ctx, source, recordsort.Options{SpoolDirectory: options.SpoolDirectory, ReportProgress: progress.add})
+	if err != nil {
+		return Omissions{}, err
+	}
+	defer input.Close()
+	if err := checkpoint.checkInput(input.Digest); err != nil {
+		return Omissions{}, err
+	}
+	progress.startPhase("imported", input.ByteCount)
+	run := newImportRun(store, input, options, progress)
+	if input.RecordCount > 0 {
+		if err := run.finishImport(ctx, checkpoint); err != nil {
+			return Omissions{}, err
+		}
+	}
+	omissions := run.omissions
+	progress.RecordCount.Store(input.RecordCount - omissions.ExpiredCount - omissions.ConflictCount - omissions.MissingCount)
+	progress.ByteCount.Store(input.ByteCount)
+	if run.hasKeptLaterChanges() {
+		return omissions, nil
+	}
+	return omissions, checkpoint.removeFile()
+}
+
+func (r *importRun) finishImport(ctx context.Context, checkpoint *checkpointFile) error {
+	err := r.openRoot(ctx, checkpoint)
+	if err == nil {
+		err = r.loadInput(ctx)
+	}
+	if errors.Is(err, errImportFinished) {
+		r.options.Notify("another run has finished this import; comparing the input with the cluster")
+		r.omissions = Omissions{}
+		r.progress.startPhase("compared", r.input.ByteCount)
+		err = r.compareRange(ctx, keys.Range{})
+	}
+	if err != nil || r.hasKeptLaterChanges() {
 		return err
 	}
-	_, _ = position.Write(startedLines)
-	progress.TotalBytes.Add(-min(state.ByteCount, progress.TotalBytes.Load()))
-	chunks := make(chan *chunk, maxChunksInFlight)
-	chunks <- startParsing(startedLines)
-	var readErr error
-	go func() {
-		defer close(chunks)
-		readErr = readChunks(ctx, input, position, chunks)
-	}()
-	for next := range chunks {
-		<-next.parsed
-		importedCount, err := loader.loadChunk(ctx, next)
-		if err != nil {
-			return err
-		}
-		progress.add(importedCount, len(next.data))
-		if next.lineErr != nil {
-			loader.deleteMarker(ctx)
-			return cmp.Or[error](state.save(state.checkpointPath), &LineError{Number: state.LineCount + 1, Err: next.lineErr, HasSentRecords: loader.hasSentRecords})
-		}
-	}
-	loader.deleteMarker(ctx)
-	return readErr
+	return deleteMarks(ctx, r.store, r.root, r.childMarks)
 }
 
-func reportOmissions(ctx context.Context, state *importState, options ImportOptions) (Omissions, error) {
-	omissions := Omissions{ExpiredCount: state.ExpiredCount}
-	err := state.index.visitOmitted(ctx, func(key string, status keyStatus) {
-		if status == keyMissing {
-			omissions.MissingCount++
-			notifyMissingKey(options.Notify, key)
-			return
+// hasKeptLaterChanges reports whether the run fails because of changes that a new import would undo.
+// The import then stays unfinished, so that a script which repeats it until it succeeds undoes none.
+func (r *importRun) hasKeptLaterChanges() bool {
+	return r.omissions.MissingCount > 0 || r.options.Overwrite && r.omissions.ConflictCount > 0
+}
+
+// openRoot finds or begins the import. The checkpoint names it before any record is sent.
+func (r *importRun) openRoot(ctx context.Context, checkpoint *checkpointFile) error {
+	id := sha256.Sum256(fmt.Appendf(nil, "%x overwrite=%t", r.input.Digest, r.options.Overwrite))
+	r.root = markName{start: r.input.GetFirstKey(), id: id[:markIDBytes], generation: checkpoint.Generation}
+	if r.root.generation != 0 {
+		r.comparesEarlierRuns = checkpoint.ComparesEarlierRuns
+		return r.checkUnfinished(ctx)
+	}
+	root, err := createMark(ctx, r.store, r.root)
+	if err == nil && r.options.Restart && root.isStarted() {
+		if err = abandonImport(ctx, root); err == nil {
+			root, err = createMark(ctx, r.store, r.root)
 		}
-		if omissions.ConflictCount++; omissions.ConflictingKey == nil {
-			omissions.ConflictingKey = []byte(key)
-		}
-		if options.Overwrite && options.Notify != nil {
-			options.Notify(fmt.Sprintf("key %q keeps its record, which another client may have written after the import's", key))
-		}
-	})
-	return omissions, err
+	}
+	if isRejected(err, client.ReasonInvalid) {
+		return fmt.Errorf("this command needs a cluster whose upgrade from release 7502f6a has finished; "+
+			"until then, import with that release's command: %w", err)
+	} else if err != nil {
+		return err
+	}
+	r.root = root.markName
+	if r.comparesEarlierRuns = root.isStarted(); r.comparesEarlierRuns {
+		r.options.Notify("continuing an unfinished import of the same input; the keys that it has handled are only compared")
+	}
+	return checkpoint.saveImport(r.input.Digest, r.root.generation, r.comparesEarlierRuns)
 }

@@ -17,13 +17,14 @@ import (
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
 
 // newLargeInput spans several chunks, and writes each of its keys many times.
 func newLargeInput() (input string, expectedValues map[string]string) {
 	var lines strings.Builder
 	expectedValues = map[string]string{}
-	for index := 0; lines.Len() < 5*chunkBytes; index++ {
+	for index := 0; lines.Len() < 5<<20; index++ {
 		key, value := fmt.Sprint("key", index%101), fmt.Sprintf("%010000d", index)
 		fmt.Fprintf(&lines, "{\"key\": %q, \"value\": %q}\n", key, value)
 		expectedValues[key] = value
@@ -39,50 +40,13 @@ func (c *fakeCluster) getValues() map[string]string {
 	return values
 }
 
-func TestImportResumesAndLastLineWins(t *testing.T) {
-	input, expectedValues := newLargeInput()
-	checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
-	cluster := newFakeCluster("key5")
-	errLost := errors.New("cluster lost")
-	cluster.beforeLoad = func() error {
-		// Failing only once the checkpoint has moved makes the second run skip a prefix.
-		if saved, _ := readCheckpoint(checkpointPath, cluster.ClusterID(), false); saved.LineCount > 0 {
-			return errLost
-		}
-		return nil
-	}
-	badEnd := input + "not JSON\n"
-	require.Error(t, runImport(t, cluster, strings.NewReader(badEnd), checkpointPath, new(Progress)))
-
-	err := runImport(t, cluster, strings.NewReader(" "+input), checkpointPath, new(Progress))
-	require.ErrorContains(t, err, "differ from those that the checkpoint records")
-
-	loadCount := 0
-	cluster.beforeLoad = func() error {
-		if loadCount++; loadCount%3 == 0 {
-			return &client.RejectedError{Reason: client.ReasonOverloaded}
-		}
-		return nil
-	}
-	var lineErr *LineError
-	var progress Progress
-	require.ErrorAs(t, runImport(t, cluster, strings.NewReader(badEnd), checkpointPath, &progress), &lineErr)
-	require.Equal(t, strings.Count(input, "\n")+1, lineErr.Number)
-	require.Less(t, int(progress.ByteCount.Load()), len(input))
-
-	expectedValues["fixed"] = ""
-	require.NoError(t, runImport(t, cluster, strings.NewReader(input+`{"key":"fixed","value":""}`),
-		checkpointPath, new(Progress)))
-	require.Equal(t, expectedValues, cluster.getValues())
-	require.NoFileExists(t, checkpointPath)
-}
-
-func TestImportStopsAtBadLine(t *testing.T) {
-	for _, badLine := range []string{`{"key": "b"}`, strings.Repeat(" ", 3*maxLineBytes)} {
+func TestBadLineChangesNothing(t *testing.T) {
+	for _, badLine := range []string{`{"key": "b"}`, strings.Repeat(" ", 3*recordjson.MaxLineBytes)} {
 		cluster := newFakeCluster()
 		input := "\ufeff{\"key\":\"a\",\"value\":\"1\"}\r\n\r\n" + badLine + "\n{\"key\":\"c\",\"value\":\"3\"}\n"
 		require.ErrorContains(t, runImport(t, cluster, strings.NewReader(input), "", new(Progress)), "line 3: ")
-		require.Equal(t, map[string]string{"a": "1"}, cluster.getValues())
+		require.Empty(t, cluster.records)
+		require.Zero(t, cluster.lastVersions[""])
 	}
 }
 

@@ -18,9 +18,8 @@ import (
 // handles, atomically, and it never falls. So a counter at or below a record's Version proves
 // that the record was not written. Only with that proof, or a rejection, is a record sent again.
 //
-// Import and restore keep the proof available by sending each shard one request at a time, with
+// A restore keeps the proof available by sending each shard one request at a time, with
 // Versions that ascend in steps larger than the count of other writes expected meanwhile.
-// An import needs that only on nodes of earlier releases; see sessionSender.
 
 const (
 	// maxLoadTimeout suits large requests, which can queue behind a disk.
@@ -28,33 +27,6 @@ const (
 	// cancelGracePeriod lets a load in flight return its results after an interruption.
 	cancelGracePeriod = 3 * time.Second
 )
-
-// loadLease bounds how long a command's loads can apply, so that its successor can wait for them.
-// The timeout starts short to keep that wait short.
-type loadLease interface {
-	getLoadTimeout() time.Duration
-	// extendLoadTimeout durably raises the timeout to maxLoadTimeout.
-	extendLoadTimeout(ctx context.Context) error
-	// checkOwnership fails once a successor has begun to wait.
-	checkOwnership(ctx context.Context) error
-}
-
-// loadSender sends records in a way that lets it prove, once a load has settled, that they were not written.
-type loadSender interface {
-	sendRecords(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error)
-	proveUnwritten(ctx context.Context, records []client.Record) ([]bool, error)
-}
-
-// counterSender is the loadSender whose proof is the version counter.
-type counterSender struct{ store Store }
-
-func (s counterSender) sendRecords(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
-	return s.store.LoadEach(ctx, records, expectedVersions)
-}
-
-func (s counterSender) proveUnwritten(ctx context.Context, records []client.Record) ([]bool, error) {
-	return proveUnwritten(ctx, s.store, records)
-}
 
 // waitUntil is replaced in tests.
 var waitUntil = func(ctx context.Context, instant time.Time) error {
@@ -71,12 +43,21 @@ func waitForEarlierLoads(ctx context.Context, loadTimeout time.Duration) error {
 	return waitUntil(ctx, time.Now().Add(loadTimeout+client.SettleDelay))
 }
 
+// withCancelGracePeriod returns a context that ends cancelGracePeriod after ctx.
+func withCancelGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) {
+	graceContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(cancelGracePeriod, cancel) })
+	return graceContext, func() {
+		stop()
+		cancel()
+	}
+}
+
 // repeatUnderLease calls send until it succeeds, while its failures are due to overload or to the
 // timeout. After an unknown outcome has settled, it calls resolve first.
-func repeatUnderLease(ctx context.Context, lease loadLease, send, resolve func(context.Context) error) error {
-	graceContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+func repeatUnderLease(ctx context.Context, lease *restoreMarker, send, resolve func(context.Context) error) error {
+	graceContext, cancel := withCancelGracePeriod(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(cancelGracePeriod, cancel) })()
 	return adminclient.Poll(ctx, func() (bool, error) {
 		if err := ctx.Err(); err != nil {
 			return true, err
@@ -94,7 +75,7 @@ func repeatUnderLease(ctx context.Context, lease loadLease, send, resolve func(c
 		isRepeatable := isUnknown || isRejected(err, client.ReasonOverloaded) ||
 			isTimeoutShort && isRejected(err, client.ReasonUnavailable, client.ReasonDeadlinePassed)
 		if !isRepeatable || ctx.Err() != nil {
-			return true, explainLoadError(err)
+			return true, err
 		}
 		if isUnknown && (waitUntil(ctx, unknown.SettledAt) != nil || resolve(ctx) != nil) {
 			return true, err
@@ -106,11 +87,9 @@ func repeatUnderLease(ctx context.Context, lease loadLease, send, resolve func(c
 	})
 }
 
-// loadAtMostOnce is client.LoadEach, repeated for the records that are proved unwritten. After a nil
+// loadAtMostOnce is client.LoadEach of absent keys, repeated for the records that are proved unwritten. After a nil
 // error, no result is a rejection, and an unknown one is settled. The results also hold after an error.
-func loadAtMostOnce(
-	ctx context.Context, sender loadSender, lease loadLease, records []client.Record, expectedVersions []uint64,
-) ([]client.LoadResult, error) {
+func loadAtMostOnce(ctx context.Context, store Store, lease *restoreMarker, records []client.Record) ([]client.LoadResult, error) {
 	results := slices.Repeat([]client.LoadResult{{Outcome: pb.Outcome_OUTCOME_REJECTED}}, len(records))
 	if len(records) == 0 {
 		return results, nil
@@ -125,14 +104,14 @@ func loadAtMostOnce(
 	}
 	err := repeatUnderLease(ctx, lease, func(ctx context.Context) error {
 		indexes := listIndexes(pb.Outcome_OUTCOME_REJECTED)
-		sentResults, err := sender.sendRecords(ctx, selectElements(records, indexes), selectElements(expectedVersions, indexes))
+		sentResults, err := store.LoadEach(ctx, selectElements(records, indexes), make([]uint64, len(indexes)))
 		for position, result := range sentResults {
 			results[indexes[position]] = result
 		}
 		return err
 	}, func(ctx context.Context) error {
 		indexes := listIndexes(pb.Outcome_OUTCOME_UNKNOWN)
-		isUnwritten, err := sender.proveUnwritten(ctx, selectElements(records, indexes))
+		isUnwritten, err := proveUnwritten(ctx, store, selectElements(records, indexes))
 		for position := range isUnwritten {
 			if isUnwritten[position] {
 				results[indexes[position]].Outcome = pb.Outcome_OUTCOME_REJECTED
@@ -154,10 +133,11 @@ func proveUnwritten(ctx context.Context, store Store, records []client.Record) (
 	}
 	// No key has this expected version, so the load only takes each shard's next version.
 	expectedVersions := slices.Repeat([]uint64{math.MaxUint64}, len(records))
-	results, err := loadProbes(ctx, store, probes, expectedVersions)
-	if errors.Is(explainLoadError(err), errOldRelease) {
-		return proveUnwrittenUnconditionally(ctx, store, records)
-	} else if err != nil {
+	var results []client.LoadResult
+	if err := repeatWhileOverloaded(ctx, func() (err error) {
+		results, err = store.LoadEach(ctx, probes, expectedVersions)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	isUnwritten := make([]bool, len(records))
@@ -165,24 +145,6 @@ func proveUnwritten(ctx context.Context, store Store, records []client.Record) (
 		isUnwritten[index] = result.Version <= records[index].Version
 	}
 	return isUnwritten, nil
-}
-
-func loadProbes(ctx context.Context, store Store, probes []client.Record, expectedVersions []uint64) (results []client.LoadResult, err error) {
-	err = repeatWhileOverloaded(ctx, func() error {
-		results, err = store.LoadEach(ctx, probes, expectedVersions)
-		return err
-	})
-	return results, err
-}
-
-// countWithinLimit returns the length of the longest prefix of values within maxByteCount, which includes at least the first value.
-func countWithinLimit[T any](values []T, maxByteCount int, getByteCount func(T) int) int {
-	for index, value := range values {
-		if maxByteCount -= getByteCount(value); maxByteCount < 0 {
-			return max(index, 1)
-		}
-	}
-	return len(values)
 }
 
 // selectElements returns nil if values is nil.

@@ -48,7 +48,7 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 	}
 	run := b.newRestoreRun(store, progress)
 	if err := run.marker.takeOwnership(ctx); err != nil {
-		return explainLoadError(err)
+		return err
 	}
 	return run.finishRestore(ctx)
 }
@@ -85,7 +85,7 @@ func (r *restoreRun) isOwnKey(key string) bool {
 func (r *restoreRun) finishRestore(ctx context.Context) error {
 	deleteMarker := func() error { return r.marker.updateValue(ctx, pastExpiry, func(*markerValue) {}) }
 	if r.mayHaveRecords = r.marker.getValue().Versions != (versionPlan{}); !r.mayHaveRecords {
-		if err := r.prepareCluster(ctx); errors.Is(err, ErrNotEmpty) || errors.Is(err, errOldRelease) {
+		if err := r.prepareCluster(ctx); errors.Is(err, ErrNotEmpty) {
 			return errors.Join(err, deleteMarker())
 		} else if err != nil {
 			return err
@@ -105,9 +105,6 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	// Another restore may have begun, or even finished, before the marker was written.
 	if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
-		return err
-	}
-	if err := checkConditionalLoads(ctx, r.store); err != nil {
 		return err
 	}
 	lastVersion, err := getLastVersion(ctx, r.store)
@@ -149,19 +146,11 @@ func (b *Verified) getMissingResultsDuration() time.Duration {
 }
 
 // markResultsMissing keeps a retry whose result the backup lacks from applying to the restored records.
-// Nodes of earlier releases cannot reject it, so there the records wait for duration.
 func (r *restoreRun) markResultsMissing(ctx context.Context, duration time.Duration) error {
 	if duration == 0 {
 		return nil
 	}
-	err := repeatWhileOverloaded(ctx, func() error { return r.store.MarkResultsMissing(ctx, duration) })
-	if !isSessionRefused(err) {
-		return err
-	}
-	if r.backup.Notify != nil {
-		r.backup.Notify(fmt.Sprintf("a node's release cannot reject idempotency keys, so the restore waits %v", duration.Round(time.Second)))
-	}
-	return waitUntil(ctx, time.Now().Add(duration))
+	return repeatWhileOverloaded(ctx, func() error { return r.store.MarkResultsMissing(ctx, duration) })
 }
 
 // drawEpochStart returns the version above which a restored cluster continues.

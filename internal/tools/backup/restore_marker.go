@@ -29,7 +29,8 @@ type markerValue struct {
 	Versions versionPlan `json:"versions"`
 }
 
-// restoreMarker is one run's hold on that key, and its loadLease. It is safe for concurrent use.
+// restoreMarker is one run's hold on that key. It bounds how long the run's loads can apply, so that a
+// successor can wait for them; the timeout starts short to keep that wait short. It is safe for concurrent use.
 type restoreMarker struct {
 	store Store
 	key   string
@@ -90,6 +91,7 @@ func (m *restoreMarker) extendLoadTimeout(ctx context.Context) error {
 	return m.updateValue(ctx, time.Time{}, func(value *markerValue) { value.HasMaxLoadTimeout = true })
 }
 
+// checkOwnership fails once a successor has begun to wait.
 func (m *restoreMarker) checkOwnership(ctx context.Context) error {
 	records, err := m.store.BatchGet(ctx, m.key)
 	if err != nil {

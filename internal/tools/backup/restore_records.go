@@ -57,16 +57,12 @@ func (r *restoreRun) restoreRecords(ctx context.Context) error {
 func (r *restoreRun) listSpans(ctx context.Context) ([]keys.Range, error) {
 	var firstRoutes []*pb.Route
 	for _, piece := range r.backup.Manifest.Pieces {
-		if err := repeatWhileOverloaded(ctx, func() error {
-			response, err := submitRequest(ctx, r.store, &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: piece.Start, End: piece.End}})
-			if index := slices.IndexFunc(response.GetRoutes(), func(route *pb.Route) bool {
-				return piece.getRange().Contains(route.GetShard().GetStart())
-			}); err == nil && index >= 0 {
-				firstRoutes = append(firstRoutes, response.Routes[index])
-			}
-			return err
-		}); err != nil {
+		routes, err := listRoutePage(ctx, r.store, piece.getRange())
+		if err != nil {
 			return nil, err
+		}
+		if index := slices.IndexFunc(routes, func(route *pb.Route) bool { return piece.getRange().Contains(route.GetShard().GetStart()) }); index >= 0 {
+			firstRoutes = append(firstRoutes, routes[index])
 		}
 	}
 	return cutAtRoutes([]keys.Range{{}}, firstRoutes), nil
@@ -113,7 +109,7 @@ func (r *restoreRun) restoreBlock(ctx context.Context, span keys.Range, records 
 			return err
 		}
 	}
-	results, err := loadAtMostOnce(ctx, counterSender{r.store}, r.marker, records, make([]uint64, len(records)))
+	results, err := loadAtMostOnce(ctx, r.store, r.marker, records)
 	if err != nil {
 		return err
 	}

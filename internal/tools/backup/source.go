@@ -41,16 +41,9 @@ func (s *ClusterSource) ListRoutes(ctx context.Context, span keys.Range) ([]*pb.
 
 // CaptureCluster implements Source.
 func (s *ClusterSource) CaptureCluster(ctx context.Context) (*pb.CaptureClusterResponse, error) {
-	nodes, err := s.listNodes(ctx)
-	if err != nil {
+	// The addresses are read first, so that the pieces need no system shard.
+	if err := s.refreshAddresses(ctx); err != nil {
 		return nil, err
-	}
-	// An older node would only stay silent, and the capture would fail after a minute.
-	for _, node := range nodes {
-		if node.Live && ids.DecodeClusterVersion(node.Node.GetMaxClusterVersion()) < ids.ClusterVersion2 {
-			return nil, status.Errorf(codes.FailedPrecondition, "node %d runs a release that cannot take part in a consistent backup; "+
-				"upgrade it, or accept with --per-shard that shards are read at different moments", node.Node.GetId())
-		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, captureCallTimeout)
 	defer cancel()
@@ -66,16 +59,6 @@ func (s *ClusterSource) RetainCapture(
 		return err
 	})
 	return response, err
-}
-
-// SendsIdempotencyResults implements Source.
-func (s *ClusterSource) SendsIdempotencyResults(ctx context.Context, nodeID ids.NodeID) (sends bool, err error) {
-	err = s.callNode(ctx, nodeID, func(node *adminclient.Client) error {
-		response, err := node.GetNode(ctx, &pb.GetNodeRequest{})
-		sends = ids.DecodeClusterVersion(response.GetNode().GetMaxClusterVersion()) >= ids.ClusterVersion2
-		return err
-	})
-	return sends, err
 }
 
 // ReadShard implements Source.
@@ -96,18 +79,18 @@ func (s *ClusterSource) ReadShard(
 	})
 }
 
-func (s *ClusterSource) listNodes(ctx context.Context) ([]*pb.NodeStatus, error) {
+func (s *ClusterSource) refreshAddresses(ctx context.Context) error {
 	cluster, err := s.Admin.GetCluster(ctx, &pb.GetClusterRequest{})
 	for _, node := range cluster.GetNodes() {
 		s.addresses.Store(ids.NodeID(node.Node.GetId()), node.Node.GetAddress())
 	}
-	return cluster.GetNodes(), err
+	return err
 }
 
 func (s *ClusterSource) callNode(ctx context.Context, nodeID ids.NodeID, call func(*adminclient.Client) error) error {
 	address, isKnown := s.addresses.Load(nodeID)
 	if !isKnown {
-		if _, err := s.listNodes(ctx); err != nil {
+		if err := s.refreshAddresses(ctx); err != nil {
 			return err
 		}
 		if address, isKnown = s.addresses.Load(nodeID); !isKnown {

@@ -152,3 +152,13 @@ func visitRequestBlocks(rest block, visit func(block) error) error {
 		rest.span.Start, rest.records = end, rest.records[count:]
 	}
 }
+
+// countWithinLimit returns the length of the longest prefix of values within maxByteCount, which includes at least the first value.
+func countWithinLimit[T any](values []T, maxByteCount int, getByteCount func(T) int) int {
+	for index, value := range values {
+		if maxByteCount -= getByteCount(value); maxByteCount < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(values)
+}

@@ -15,7 +15,7 @@ const perShardWarning = "Warning: this backup may have read its shards at differ
 
 func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 	if !manifest.HasAllIdempotencyResults() {
-		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of nodes of cluster version 1, "+
+		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of its source, "+
 			"which cannot send them; they may have served it, or the backup from which its cluster was restored. "+
 			"A restored cluster rejects new idempotency keys until %v after the backup ended.",
 			pb.IdempotencyWindow))
@@ -48,7 +48,7 @@ split or move meanwhile. It needs the admin role.`,
 	}
 	command.Flags().BoolVar(&createOptions.Resume, "resume", false, "if DIRECTORY holds an unfinished backup, continue it")
 	command.Flags().BoolVar(&createOptions.PerShard, "per-shard", false,
-		"read shards at different moments, as nodes of cluster version 1 require; the backup may hold a write without an earlier one")
+		"pause no writes, and read shards at different moments; the backup may hold a write without an earlier one")
 	return command
 }
 

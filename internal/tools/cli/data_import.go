@@ -13,6 +13,7 @@ import (
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/backup"
+	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
 
 type importSummary struct {
@@ -38,19 +39,28 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 
 Use "key_base64" and "value_base64" for binary data. The last line for a key
 wins, and expired records are skipped. If a key already has a different record,
-or another client deletes it between two of its lines, it is left as it is, the
-rest is imported, and the exit code is 5. A bad line stops the import after all
-lines before it have been written.`,
+it is left as it is, the rest is imported, and the exit code is 5.
+
+The whole input is validated and sorted first, so a bad line changes nothing.
+After an interruption, the same command continues the import, and writes no
+key twice.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	settings := backup.ImportOptions{HistoryDirectory: os.TempDir()}
+	var settings backup.ImportOptions
 	command.Flags().StringVar(&settings.CheckpointPath, "checkpoint", "",
-		"record the position in this file, and resume from it if it exists")
+		"name the import in this file, so that a resumed run skips the finished keys instead of comparing them")
+	command.Flags().StringVar(&settings.SpoolDirectory, "spool-dir", "",
+		"directory for the sorted copy of a pipe, or of a compressed or unsorted file (default: the temporary directory)")
 	command.Flags().BoolVar(&settings.Overwrite, "overwrite", false, "replace existing records that differ")
+	command.Flags().BoolVar(&settings.Restart, "restart", false,
+		"abandon an unfinished import of the same input, and so write its keys again, even those deleted since")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if err := checkExportFinished(path); err != nil {
 			return err
+		}
+		if info, err := os.Stat(settings.SpoolDirectory); settings.SpoolDirectory != "" && (err != nil || !info.IsDir()) {
+			return newUsageError("--spool-dir %s is not a directory", settings.SpoolDirectory)
 		}
 		input, err := openInput(command, path)
 		if err != nil {
@@ -70,7 +80,7 @@ lines before it have been written.`,
 				return err
 			})
 			if err != nil {
-				return explainImportError(err, summary)
+				return explainImportError(err)
 			}
 			err = options.printResult(command, summary, func(output io.Writer) { fmt.Fprintln(output, summary) })
 			return cmp.Or(err, explainOmissions(summary.Omissions, settings))
@@ -94,17 +104,21 @@ func checkExportFinished(path string) error {
 // explainOmissions returns nil if the cluster holds the last unexpired line of every key.
 func explainOmissions(omissions backup.Omissions, settings backup.ImportOptions) error {
 	var conflictErr, missingErr error
+	restartAdvice := "--restart writes them again"
+	if settings.CheckpointPath != "" {
+		restartAdvice += ", once the checkpoint is deleted"
+	}
 	if omissions.ConflictCount > 0 {
 		advice := "--overwrite replaces them"
 		if settings.Overwrite {
-			advice = "another client may have written them after this import did"
+			advice = "another client may have written them after this import did; " + restartAdvice
 		}
 		conflictErr = fmt.Errorf("kept %s existing records that differ from the input, such as %.100q; %s",
 			humanize.Comma(omissions.ConflictCount), omissions.ConflictingKey, advice)
 	}
 	if omissions.MissingCount > 0 {
-		missingErr = fmt.Errorf("did not write %s records: %w; a new import writes them",
-			humanize.Comma(omissions.MissingCount), backup.ErrMissingKeys)
+		missingErr = fmt.Errorf("did not write %s records: %w; %s",
+			humanize.Comma(omissions.MissingCount), backup.ErrMissingKeys, restartAdvice)
 	}
 	if err := errors.Join(conflictErr, missingErr); err != nil {
 		return withExitCode(exitConflict, err)
@@ -112,13 +126,12 @@ func explainOmissions(omissions backup.Omissions, settings backup.ImportOptions)
 	return nil
 }
 
-func explainImportError(err error, summary importSummary) error {
-	lineErr, isBadLine := errors.AsType[*backup.LineError](err)
-	switch {
-	case isBadLine && summary.RecordCount == 0 && !lineErr.HasSentRecords:
-		return withExitCode(exitUsage, err)
-	case isBadLine:
-		return fmt.Errorf("%w (the lines before it were imported)", err)
+func explainImportError(err error) error {
+	if _, isBadLine := errors.AsType[*recordsort.LineError](err); isBadLine {
+		return withExitCode(exitUsage, fmt.Errorf("%w (nothing was imported)", err))
+	}
+	if errors.Is(err, recordsort.ErrSpool) {
+		return fmt.Errorf("%w; choose another directory with --spool-dir (nothing was imported)", err)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -32,6 +33,19 @@ func (s transferSummary) String() string {
 		humanize.IBytes(uint64(s.ByteCount)), s.Seconds, formatByteRate(uint64(float64(s.ByteCount)/s.Seconds)))
 }
 
+// formatProgress adds the finished share and the time left at the mean rate, unless totalBytes is zero.
+func (s transferSummary) formatProgress(totalBytes int64) string {
+	if totalBytes <= 0 {
+		return s.String()
+	}
+	share := min(float64(s.ByteCount)/float64(totalBytes), 1)
+	line := formatPercent(share) + ": " + s.String()
+	if share > 0 {
+		line += fmt.Sprintf(", %v left", time.Duration(math.Ceil(s.Seconds*(1-share)/share))*time.Second)
+	}
+	return line
+}
+
 // runTransfer shows the progress of transfer until it returns.
 func runTransfer(command *cobra.Command, verb string, transfer func(*backup.Progress) error) (transferSummary, error) {
 	var progress backup.Progress
@@ -47,11 +61,10 @@ func runTransfer(command *cobra.Command, verb string, transfer func(*backup.Prog
 		select {
 		case <-ticks:
 			summary := summarize()
-			line := summary.String()
-			if total := progress.TotalBytes.Load(); total > 0 {
-				line = formatPercent(float64(summary.ByteCount)/float64(total)) + ": " + line
+			if phase := progress.Phase.Load(); phase != nil {
+				summary.verb, summary.Seconds = phase.Verb, time.Since(phase.StartedAt).Seconds()
 			}
-			printer.print(line)
+			printer.print(summary.formatProgress(progress.TotalBytes.Load()))
 		case err := <-result:
 			return summarize(), classifyTransferError(err)
 		}

@@ -29,8 +29,6 @@ func (c *fakeCluster) BatchGet(_ context.Context, keys ...string) (records []cli
 	return records, nil
 }
 
-func (c *fakeCluster) CheckConditionalLoads(context.Context) error { return nil }
-
 func (c *fakeCluster) GetLastVersion(context.Context) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -43,53 +41,12 @@ func (c *fakeCluster) Load(ctx context.Context, records []client.Record) error {
 	return err
 }
 
-func (c *fakeCluster) LoadEach(_ context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
-	return c.loadParts(records, expectedVersions, c.applyLoad)
-}
-
-func (c *fakeCluster) LoadInSession(
-	_ context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
-) ([]client.LoadResult, error) {
-	return c.loadParts(records, expectedVersions, c.newSessionApplier(session, versionTag))
-}
-
-func (c *fakeCluster) FenceLoads(_ context.Context, session *client.LoadSession) ([]*pb.LoadReceipt, error) {
-	c.fenceCount++
-	return slices.Collect(maps.Values(c.receipts[session.ID])), nil
-}
-
-func (c *fakeCluster) DeleteLoadReceipts(_ context.Context, session *client.LoadSession) error {
-	delete(c.receipts, session.ID)
-	return nil
-}
-
 func (c *fakeCluster) MarkResultsMissing(_ context.Context, duration time.Duration) error {
 	c.missingResultsDuration = duration
 	return nil
 }
 
-type loadApplier func(records []client.Record, expectedVersions []uint64) []client.LoadResult
-
-// newSessionApplier returns the applyLoad of a request that session sends now.
-func (c *fakeCluster) newSessionApplier(session *client.LoadSession, versionTag uint16) loadApplier {
-	fenceCount := c.fenceCount
-	return func(records []client.Record, expectedVersions []uint64) []client.LoadResult {
-		if fenceCount < c.fenceCount {
-			return nil
-		}
-		start, _ := c.findShard(records[0].Key)
-		if c.receipts[session.ID] == nil {
-			c.receipts[session.ID] = map[string]*pb.LoadReceipt{}
-		}
-		c.receipts[session.ID][start] = &pb.LoadReceipt{
-			Version: records[0].Version, FirstKey: []byte(records[0].Key), LastKey: []byte(records[len(records)-1].Key),
-		}
-		c.lastVersions[start] = pb.GetNextTaggedVersion(max(c.lastVersions[start], records[0].Version), versionTag)
-		return c.writeRecords(records, expectedVersions, c.lastVersions[start])
-	}
-}
-
-func (c *fakeCluster) loadParts(records []client.Record, expectedVersions []uint64, applyLoad loadApplier) ([]client.LoadResult, error) {
+func (c *fakeCluster) LoadEach(_ context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	results := slices.Repeat([]client.LoadResult{{Outcome: pb.Outcome_OUTCOME_REJECTED}}, len(records))
@@ -108,7 +65,7 @@ func (c *fakeCluster) loadParts(records []client.Record, expectedVersions []uint
 			isApplied, err = c.injectFault(selectElements(records, indexes))
 		}
 		if isApplied {
-			for position, result := range applyLoad(selectElements(records, indexes), selectElements(expectedVersions, indexes)) {
+			for position, result := range c.applyLoad(selectElements(records, indexes), selectElements(expectedVersions, indexes)) {
 				results[indexes[position]] = result
 			}
 		}
@@ -128,11 +85,7 @@ func (c *fakeCluster) applyLoad(records []client.Record, expectedVersions []uint
 	for _, record := range records {
 		c.lastVersions[start] = max(c.lastVersions[start], record.Version)
 	}
-	if c.assignsEveryVersion {
-		c.lastVersions[start]++
-	} else {
-		c.lastVersions[start] = pb.GetNextVersion(c.lastVersions[start])
-	}
+	c.lastVersions[start]++
 	return c.writeRecords(records, expectedVersions, c.lastVersions[start])
 }
 

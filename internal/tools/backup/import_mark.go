@@ -1,0 +1,156 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+)
+
+// An import's only durable state is a tree of marks in the cluster; see pb.LoadMark. The root's ID is a
+// digest of the input, and its range is the whole input. A mark handles a prefix of its range, and may
+// then give the rest to its children, irrevocably. So each key belongs to one mark, whatever the shards
+// are, and a shard writes a key only in the entry that moves that mark past it.
+//
+// The root is deleted first, which finishes the import. A mark that is created afterwards might replace
+// a deleted one, so a run checks that the root still exists between creating a mark and first advancing it.
+
+const (
+	markIDBytes = 16
+	// markDeletionTimeout bounds the cleanup of a finished import. A failure leaves small hidden rows.
+	markDeletionTimeout   = 10 * time.Second
+	parallelDeletionCount = 256
+)
+
+var errImportFinished = errors.New("another run has finished the import")
+
+// markName identifies a mark. Its generation is zero until the mark has been created or found.
+type markName struct {
+	start, id  []byte
+	generation uint64
+}
+
+// loadMark is one goroutine's view of a mark.
+type loadMark struct {
+	markName
+	store        Store
+	state        *pb.LoadMark
+	shardVersion uint64
+}
+
+// createMark returns the mark with name, which it creates if it is absent.
+func createMark(ctx context.Context, store Store, name markName) (*loadMark, error) {
+	m := &loadMark{markName: name, store: store}
+	return m, m.sendAction(ctx, pb.LoadMarkRequest_ACTION_CREATE, nil)
+}
+
+// readMark returns errImportFinished if the mark is absent.
+func readMark(ctx context.Context, store Store, name markName) (*loadMark, error) {
+	m := &loadMark{markName: name, store: store}
+	return m, m.sendAction(ctx, pb.LoadMarkRequest_ACTION_READ, nil)
+}
+
+func deleteMark(ctx context.Context, store Store, name markName) error {
+	m := &loadMark{markName: name, store: store}
+	if err := m.sendAction(ctx, pb.LoadMarkRequest_ACTION_DELETE, nil); !errors.Is(err, errImportFinished) {
+		return err
+	}
+	return nil
+}
+
+// deleteMarks finishes an import, so that the next one of its input is new.
+func deleteMarks(ctx context.Context, store Store, root markName, descendants []markName) error {
+	if err := deleteMark(ctx, store, root); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, markDeletionTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(parallelDeletionCount)
+	for _, name := range descendants {
+		group.Go(func() error { return deleteMark(ctx, store, name) })
+	}
+	_ = group.Wait()
+	return nil
+}
+
+// abandonImport finds the descendants of root, and deletes them with it.
+func abandonImport(ctx context.Context, root *loadMark) error {
+	var descendants []markName
+	for queue := []*loadMark{root}; len(queue) > 0; queue = queue[1:] {
+		for index := range queue[0].state.ChildStarts {
+			if child, err := readMark(ctx, root.store, queue[0].getChildName(index)); err == nil {
+				queue, descendants = append(queue, child), append(descendants, child.markName)
+			} else if !errors.Is(err, errImportFinished) {
+				return err
+			}
+		}
+	}
+	return deleteMarks(ctx, root.store, root.markName, descendants)
+}
+
+func (m *loadMark) isDivided() bool { return len(m.state.ChildStarts) > 0 }
+
+func (m *loadMark) isStarted() bool { return len(m.state.LastKey) > 0 || m.isDivided() }
+
+// getChildName includes the generation in the ID, so that no two imports of one input share a mark.
+func (m *loadMark) getChildName(index int) markName {
+	id := sha256.Sum256(fmt.Appendf(nil, "%x %d %d", m.id, m.generation, index))
+	return markName{start: m.state.ChildStarts[index], id: id[:markIDBytes]}
+}
+
+// loadRecords and divideRange take keys from the first after the mark's last key on.
+// Either may have no effect, or a partial one: only the mark's state tells.
+func (m *loadMark) loadRecords(ctx context.Context, records []*pb.Record, overwrite bool) error {
+	return m.sendAction(ctx, pb.LoadMarkRequest_ACTION_ADVANCE, func(load *pb.LoadRequest) {
+		if overwrite {
+			load.Records = records
+		} else {
+			load.ConditionalRecords = records
+		}
+	})
+}
+
+func (m *loadMark) divideRange(ctx context.Context, childStarts [][]byte) error {
+	return m.sendAction(ctx, pb.LoadMarkRequest_ACTION_DIVIDE, func(load *pb.LoadRequest) { load.Mark.ChildStarts = childStarts })
+}
+
+// sendAction updates the mark's state. addOperands is nil for an action without operands.
+func (m *loadMark) sendAction(ctx context.Context, action pb.LoadMarkRequest_Action, addOperands func(*pb.LoadRequest)) error {
+	graceContext, cancel := withCancelGracePeriod(ctx)
+	defer cancel()
+	var response *pb.Response
+	err := repeatWhileOverloaded(ctx, func() (err error) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		load := &pb.LoadRequest{
+			Mark: &pb.LoadMarkRequest{Action: action, Start: m.start, Id: m.id, Generation: m.generation, ShardVersion: m.shardVersion},
+		}
+		if addOperands != nil {
+			addOperands(load)
+		}
+		response, err = submitRequest(graceContext, m.store, &pb.Request{Load: load})
+		return err
+	})
+	if _, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown && addOperands != nil {
+		// The request may be repeated at once. Only an outage of its shard ends the import.
+		if readErr := m.sendAction(ctx, pb.LoadMarkRequest_ACTION_READ, nil); readErr == nil || errors.Is(readErr, errImportFinished) {
+			return readErr
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if generation := response.Mark.GetGeneration(); generation == 0 || m.generation != 0 && m.generation != generation {
+		return errImportFinished
+	}
+	m.state, m.generation, m.shardVersion = response.Mark.CloneVT(), response.Mark.Generation, response.Version
+	return nil
+}
