@@ -1,4 +1,4 @@
-# LIMIT-3: a leader that was restored with its memory diverged (partly fixed)
+# LIMIT-3: a leader that was restored with its memory diverged
 
 **Found by** a model, by reading. Another showed it in the simulation: a second run of the same seed supplies the leader's
 process as it was at the snapshot. A model tester then restored a real virtual machine with the fix: 12 restores kept every write, and the two cases below did not.
@@ -8,10 +8,12 @@ read the old value. That needed no other fault, and one proposal was enough, eve
 
 **Cause.** The resumed process leads its term again, so its new entries have the terms and indexes of forgotten ones. Raft takes them for the same.
 
+## First fix: rounds
+
 | Gap | Fix |
 |---|---|
 | It logs past the position that its peers hold, so none notices | Messages carry a *round* for each peer, which rises only when that peer echoes it. An echo of a round that the process has not sent proves the restore |
-| It recovers, but keeps the new entries | A replica that restarts its recovery stops, deletes the uncommitted entries that this process proposed, and returns as a damaged one does |
+| It recovers, but keeps the new entries | A replica that restarts its recovery stops, deletes the uncommitted entries that this process proposed, and returns as a damaged one does. The checksums below have replaced this |
 | A follower that is still in the term accepts them before the leader hears its echo | Once a connection has ended, or the follower has restarted, it drops replica messages below the round that it held then |
 
 **Safety.**
@@ -33,17 +35,56 @@ advanced by 16 records. The end of a connection now makes the next save include 
 `TestDisconnectionSavesLastPositionOnce` fails without that. The tester's script passed 3 of 3 runs, and a fourth failed in its set-up.
 The simulation's case "both peers have rebooted" passes with and without it.
 
+## Second fix: compare the entries
+
+Rounds left five cases that lost a write in the simulation, one of which a tester had shown on a real virtual machine in 3 of 3 runs. Rounds
+are evidence about a process, and are lost with a process or its peers' memory. The divergent entries are themselves evidence, and are as durable as the harm.
+
+| Option | Verdict |
+|---|---|
+| Keep the boot ID, rounds and first proposals beside the rollback detector | Misses a reboot after the restore, which is the first thing that an operator would try |
+| Delete a leader's uncommitted entries at every restart | The commit index is not durable, so an acknowledged write could be left on one disk |
+| Chain a hash through the entries | Exact, but changes the entry's format, and needs the hash of the truncation point in the log, stores and snapshots |
+| Send the checksum of one entry | Built. The log already holds a CRC-32C of each entry in memory, so it needs no I/O and no new format |
+
+Raft infers that two logs match from an append's previous entry and from a vote; recovery does so from its floor.
+So an append carries the checksum of its previous entry, and votes, recovery messages and their replies that of the sender's last. The longer log
+compares. A commit hint only answers a pre-vote message that has passed. `recovery.LogMatcher` decides:
+
+| The receiver's entry has the same term and index, other data, and is | It |
+|---|---|
+| uncommitted, and of the last term that it led | has proof of its own restore. It deletes that term's uncommitted entries, and its whole node recovers |
+| uncommitted, and the sender leads a later term | deletes them too, and recovers |
+| anything else | drops the message, and returns its own checksum, to which the sender applies this table |
+
+The catalog holds the last term that a replica led, so the check needs no memory of a process, and a crash before the deletion only repeats it.
+
+A log keeps the checksum of its last truncated entry in memory. After a restart or a snapshot it may know only the ID. A proposer that knows of no commit then deletes the entry only if
+a later one has committed without it, which costs an intact replica a snapshot, but no write a copy that it needs. Otherwise the entry passes unchecked.
+
+**What failed.** At first a proposer deleted every entry that the sender had truncated, which seemed rare. It hit intact replicas in 7 of 100 random seeds: a killed leader loses
+its last commit index, and a follower of an idle shard truncates through its last entry.
+
+An entry holds its log time in microseconds, its last version and its writers' IDs. Two histories that agree on a whole entry after differing in an earlier one go unnoticed, as does one pair of checksums in 2^32.
+
+A peer that has rounds but not the entries still matters, because it may be the only one that is up. Three gaps in the rounds were closed:
+
+| Gap | Fix |
+|---|---|
+| The resumed process restarts, and its successor began at round 1 | The detector holds the node's own rounds, and the next process continues them |
+| The follower has not seen the old connection fail | A new control connection counts as the end of the last. TCP does not let a resumed sender continue one that has carried data since |
+| Messages passed one way only | The low 16 bits of a round count messages. 7502f6a only compares and echoes rounds, so it needs no change |
+
+**Tests.** `TestResumedLeaderDiscardsItsUncommittedEntries` has 18 cases, which pass on 25 seeds. Each of the four changes, removed alone, fails at least one.
+
+**Wrong guess.** The cases for the last two gaps at first passed without their fixes. The follower did accept the divergent entries, but the voter with the
+forgotten ones had the longer log, won, and made it delete them. Those cases now forget one write, so that the divergent log is the longer.
+
+**Cost.** About 16 bytes on each append and vote, and one catalog record for each term that a replica leads. An entry that is not yet synced is checksummed once more for each append that follows it.
+
 ## What remains
 
-`TestKnownBugResumedLeaderWithoutRoundTripLosesWrite`: the follower has completed no round trip with the leader since the snapshot, so
-it holds no higher round. If it has heard nothing at all, [no fix is possible](bug-limit-3-undetected-old-disks.md#what-remains).
-If messages passed one way only, as in the test, the rounds fail to use that evidence.
-
-`TestKnownBugResumedLeaderThatRestartsLosesWrite`: the resumed process ends before it has deleted the new entries, which the tester showed in 3 of 3 runs.
-Keeping its boot ID, rounds and first proposals beside the rollback detector should let the next process finish the check. That was not tried.
-
-`TestKnownBugResumedLeaderThatIsToldLateLosesWrite` shows three more cases in the simulation. No fix was tried:
-
-- Both peers lose power before that save.
-- It accepts entries or a commit index from a peer without evidence before it hears from one with evidence.
-- It reconnects to a follower in its term that has not seen the old connection fail.
+A resumed leader and a follower without evidence form a majority, and commit. [No node can detect that](bug-limit-3-undetected-old-disks.md#what-no-node-can-detect).
+A voter that returns later with other committed entries refuses their appends where the checksums differ, but cannot undo the loss.
+An entry of which a peer knows only the ID, such as a snapshot's, is checked by rounds alone until a later entry commits.
+7502f6a sends no checksums, so beside it only the rounds and the hypervisor's counter apply.

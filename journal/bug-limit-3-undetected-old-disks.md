@@ -1,4 +1,4 @@
-# LIMIT-3: three old disks went undetected (partly fixed)
+# LIMIT-3: three old disks went undetected
 
 **Found by** the model that listed the promises: docs/guarantees.md assumed that they do not happen. A second model then
 held a seat twice in each way, on real processes.
@@ -26,17 +26,30 @@ neither check can accuse an intact disk, however messages are delayed.
 **Cost.** About 30 bytes on each replica message and ping. A node saves the positions in its identity when it stops, and
 after a peer has logged 16 records: at most once a second and 32 KiB/s, and not on a full disk.
 
-### What remains
+### The hypervisor reports the restore: fixed
 
-`TestKnownBugMachineRestoredWithItsMemoryLosesWrite`: the rest of the majority has not heard from the node since the snapshot.
-**No fix is possible.** Voter C is cut off from before the snapshot. In one run, leader A and voter B commit a write, A
-fails, and B returns to the snapshot. In another, there is no write, B is only suspended for the same time, and A fails.
-When C reconnects, B and C have the same memory, disks, clocks and messages in both runs. In the second they must serve,
-as a majority of intact voters. So they serve in the first too. That A may soon return changes nothing, because no wait
-for it has a bound. Only evidence from outside the machines could separate the runs, such as a hypervisor's generation
-ID, or else acknowledging on all three voters, which tolerates no failure.
+Peers can [lack all evidence](#what-no-node-can-detect), so it must come from outside the machines.
 
-This proof does not cover [a resumed leader](bug-limit-3-resumed-leader.md), or the next case.
+| Source | Verdict |
+|---|---|
+| VMGenID | Linux's driver only reseeds the kernel's generator, and exposes no ID. Its `NEW_VMGENID` uevent was added by kernel commit ad6bcdad2b67 and reverted by 3aadf100f93d. Either that or the line in the kernel's log arrives after the process has resumed |
+| A jump of the wall clock | Some hypervisors restore the clock too, and NTP corrects it later |
+| `disruption_marker` of `/dev/vmclock0` | Also changes at each live migration |
+| `vm_generation_counter` of `/dev/vmclock0` | Built. The hypervisor changes it before the processors resume, and a process can map it |
+
+The layout is that of `include/uapi/linux/vmclock-abi.h`: the counter is at offset 104, and flag `1<<8` says that it exists.
+
+The node loads the counter after it has built each message, before each batch of requests, and once a second. If it has changed, the process
+executes itself again. The counter is part of the detector's stamp, so that start, or a later one if no process was running, counts as a reboot.
+
+Recovering within the process was rejected by reasoning. Its gateway and leaders still hold the requests of the snapshot's moment, and would execute
+a write without an ID a second time. Exiting would stop a node that has no supervisor at every suspension to a snapshot, which changes the counter too.
+
+A message that had passed the check at the snapshot can still leave. To Raft it is a delayed one. If it is a forwarded write without an ID, and its connection
+had not been opened yet, it can apply twice.
+
+**Tests.** `TestReportedRestoreCountsAsReboot`, `TestProcessSendsAndAnswersNothingAfterReportedRestore`, `TestReportedRestoresUnderLoadLoseNoWrite`, and
+`TestNodesRestartAndRecoverWhenGenerationCounterChanges`, in which real processes map a file. No real virtual machine was restored.
 
 ### A peer that crashes before it saves the position: fixed
 
@@ -73,17 +86,10 @@ moved to other nodes was never contacted, and kept serving.
 
 **Test.** `TestMembersReachOneNodeCopyWithoutJoinAddress`.
 
-**Cost.** A cluster of one node serves 3 s later after a reboot. One more ping a second in the whole cluster.
+At first only a start after a reboot waited. A copy on its original machine, whose detector still confirmed it, served at once although
+the members were about to reach it. Now every start waits, except that of the process that founds the cluster.
 
-### What remains
-
-`TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone`: no member reaches the copy before it serves. **No fix is
-possible.** Its disk, flags and machine name no other node, and it has no message. That is exactly the state of a one-node
-cluster that restarts, which must serve: at once after a process restart, and after some bounded wait otherwise. A
-partition can outlast any such wait. Only giving up unattended restarts of such clusters would exclude it.
-
-That test passed for a while by accident. The simulation delivered packets that were in flight before the partition to the
-copy's new process, so a member did reach it. The test now starts the copy after they have arrived.
+**Cost.** A cluster of one node serves 3 s later after a restart. One more ping a second in the whole cluster.
 
 ## An old copy beside replicas that never heard from the newer one: fixed
 
@@ -113,11 +119,7 @@ descriptor G, or all of G's other voters.
 3. A node gets a later descriptor only in an entry or a snapshot, from a node that has it. By induction the sender knows
    the epoch, and the message carries it. A child has its parent's members, and the epochs belong to the node.
 
-Earlier releases ignore the field and send none, so the argument holds only for moves and elections among upgraded nodes.
-`TestKnownBugReplicaAddedByEarlierReleaseAcceptsOldCopy` shows the rest. **No complete fix is possible.** The other two voters may return to 729ebc2
-after the copy has stopped. The added replica then hears only from nodes that send it no epoch, whether or not a newer copy has
-run, and without a newer copy the two must serve. Recovering at each start beside 729ebc2 would cover only a
-copy that has seen that release, and would make such a restart wait for a third voter. It was not tried.
+Releases before 7502f6a send no such epochs, which no upgraded node could make up for. They are now refused.
 
 The recovery reply of a damaged or pending replica carried no epochs at first. A restored node that recovered from it accepted
 an old copy (`TestRecoveryReplyOfDamagedReplicaRelaysEpochs`). It now carries them.
@@ -130,3 +132,21 @@ the promotion. Making recovery wait for learners would let a failed learner stop
 
 **Cost.** About 13 bytes for each member on those messages. A leader of more than three voters, which includes joint consensus,
 steps down if it hears of a voter's reboot from a third node first.
+
+## What no node can detect
+
+Each proof gives two runs in which the nodes that must decide have the same memory, disks, clocks and messages. In one they must serve, so they serve in the other.
+
+**A machine restored with its memory, unreported, beside a voter that has not heard from it since.** Voter C is cut off from before the snapshot. In one run, A and B
+commit a write, A fails, and B returns to the snapshot. In the other there is no write, B is only suspended for the same time, and A fails. B and C are then a majority of intact
+voters. It does not matter whether B was the leader. That A may soon return changes nothing, because no wait for it has a bound. Only acknowledging on all three voters would exclude
+it, which tolerates no failure.
+
+The same holds if C did hear from B, but B got no reply, and the resumed B sends as many messages again before it reaches C. Pings of a restored clock can be the same bytes, and
+then C holds what it would from an intact B. Rounds count those messages, and do not compare their timestamps. A restart of B loses the count within its last round.
+
+**A one-node copy that no member reaches.** Its disk, flags and machine name no other node, and it has no message. That is the state of a one-node cluster that restarts,
+which must serve after some bounded wait. A partition, or a change of address, outlasts any such wait. Only giving up unattended restarts of such clusters would exclude it.
+
+**The rule** in docs/guarantees.md removes one premise of each. A boot, or a reported restore, makes the replicas recover, which needs A or a leader's majority. Another member in `--join`
+makes a sole voter wait for that member's answer.

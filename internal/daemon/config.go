@@ -43,6 +43,8 @@ type Config struct {
 	SnapshotBytesPerSecond int64
 	DeadNodeTimeout        time.Duration
 
+	// VMClockPath is vmclock.DevicePath, or a test's file in the same format.
+	VMClockPath string
 	// SeedDirectory holds table files that a founder's user shard starts with.
 	SeedDirectory string
 	RelayConfig   relay.Config

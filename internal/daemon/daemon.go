@@ -48,6 +48,7 @@ var ErrWrongCluster = errors.New("refusing to start")
 type daemon struct {
 	config      Config
 	credentials *security.NodeCredentials
+	generation  machineGeneration
 
 	transport *transport.Transport
 	node      *node.Node
@@ -64,7 +65,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.configureProcess()
 	defer config.LogSink.Flush()
 	diskio.GrowFileTable()
-	d := &daemon{config: config}
+	d := &daemon{config: config, generation: readMachineGeneration(config)}
 	if config.CertsDirectory != "" {
 		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {
 			return err
@@ -122,7 +123,7 @@ func (d *daemon) dial(address string) (*grpc.ClientConn, error) {
 
 // openRollbackDetector does without the machine's detector if that cannot be used, which is safe.
 func (d *daemon) openRollbackDetector(logID uint64) (diskio.RollbackDetector, error) {
-	detector, err := diskio.OpenRollbackDetector(logID, d.config.DataDirectory)
+	detector, err := diskio.OpenRollbackDetector(logID, d.config.DataDirectory, d.generation.initial)
 	if err != nil && !errors.Is(err, diskio.ErrDetectorInUse) {
 		d.config.Logger.Warn("cannot open the rollback detector; each restart will be handled like a reboot", "error", err)
 		return &diskio.MemoryRollbackDetector{}, nil
@@ -152,7 +153,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			return resources
 		},
 		Budget:    config.Budget,
-		OnFailure: d.exit,
+		OnFailure: d.exit, IsMachineRestored: d.generation.hasChanged,
 		Storage: storage.Options{
 			BlockCacheBytes: config.Budget.BlockCacheBytes, RowCacheBytes: config.Budget.RowCacheBytes,
 			TableIndexBytes: config.Budget.TableIndexBytes, MemoryBytes: config.Budget.MemoryTableBytes,
@@ -174,6 +175,10 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 
 // exit ends the process without a graceful stop, which would write to a disk that has failed.
 func (d *daemon) exit(err error) {
+	if errors.Is(err, node.ErrMachineRestored) {
+		d.config.priorityLogger.Warn("node restarts as after a reboot", "cause", err)
+		err = errors.Join(err, restartProcess())
+	}
 	d.config.priorityLogger.Error("node failed and exits", "error", err)
 	os.Exit(1)
 }

@@ -175,6 +175,11 @@ func (n *Node) beginEpochLocked(floor diskEpoch) {
 	})
 }
 
+// ReportRestore implements replica.Host.
+func (h replicaHost) ReportRestore(peer ids.NodeID) {
+	h.handleNewerEpoch(peer, diskEpoch(h.diskCheck.announcedEpoch.Load()+1))
+}
+
 // handleNewerEpoch acts on peer's report that a copy of this disk has reached epoch.
 func (n *Node) handleNewerEpoch(peer ids.NodeID, epoch diskEpoch) {
 	c := &n.diskCheck

@@ -64,6 +64,9 @@ type Options struct {
 	Network   Network
 	// OpenRollbackDetector returns the machine's detector for the log with logID. The node closes it.
 	OpenRollbackDetector func(logID uint64) (diskio.RollbackDetector, error)
+	// IsMachineRestored, if set, reports whether the machine has resumed from a snapshot since the process started.
+	// Each message and each batch of requests calls it. The next process's detector must then confirm no disk.
+	IsMachineRestored func() bool
 	// JoinAddresses, if any, need ProbeJoinAddress. That reports whether an address has
 	// answered, and which member of the cluster it is, if any. It must not block.
 	JoinAddresses    []string
@@ -130,6 +133,7 @@ func Open(options Options) (_ *Node, err error) {
 	options.Budget = cmp.Or(options.Budget, budget.New(budget.Limits{MemoryBytes: 8 << 30, CoreCount: 4}))
 	layout := catalog.Layout(options.Directory)
 	n := &Node{options: options, routes: routing.NewTable(), preparedStores: make(map[ids.ShardID]replica.Options)}
+	n.options.Network = checkedNetwork{options.Network, &n.options}
 	n.isNewDirectory = isNewDirectory(options.FS, layout)
 	if err := createDirectories(options.FS, layout); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
@@ -189,7 +193,9 @@ func (n *Node) Identity() (clusterID string, id ids.NodeID) {
 // Execute answers each of requests exactly once, within a few seconds. It takes
 // ownership of the requests, but not of the slice.
 func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
-	n.gateway.Execute(n.startTransactions(requests, responder), responder)
+	if n.options.checkMachine() {
+		n.gateway.Execute(n.startTransactions(requests, responder), responder)
+	}
 }
 
 // ShedWrite returns why write is refused, and then counts it, or nil.
@@ -197,13 +203,17 @@ func (n *Node) ShedWrite(write admission.EncodedWrite) *pb.Failure { return n.ga
 
 // ExecuteCommand runs command on its shard's leader.
 func (n *Node) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
-	n.gateway.ExecuteCommand(command, done)
+	if n.options.checkMachine() {
+		n.gateway.ExecuteCommand(command, done)
+	}
 }
 
 // ReadShard opens a linearizable snapshot of the shard that owns start, which
 // this node must lead.
 func (n *Node) ReadShard(start []byte, done func(*kv.ShardReader, error)) {
-	if local := n.replicas.get(n.routes.Lookup(start).GetShard().ShardID()); local != nil {
+	if !n.options.checkMachine() {
+		done(nil, ErrMachineRestored)
+	} else if local := n.replicas.get(n.routes.Lookup(start).GetShard().ShardID()); local != nil {
 		local.ReadShard(done)
 	} else {
 		done(nil, status.Errorf(codes.Unavailable, "node %d does not hold the shard of key %q", n.shared.NodeID, start))
@@ -260,6 +270,10 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 		}
 	}
 }
+
+// NotifyPeerConnected reports a new connection for the replicas' messages. A resumed
+// process must open one, and this node may not have seen the last one fail.
+func (n *Node) NotifyPeerConnected(node ids.NodeID) { n.peerPositions.recordDisconnection(node) }
 
 // NotifyPeerDown reports that a connection to node broke.
 func (n *Node) NotifyPeerDown(node ids.NodeID) {

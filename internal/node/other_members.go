@@ -77,12 +77,11 @@ func (n *Node) listUnregisteredJoinAddresses() []string {
 	})
 }
 
-// checkSoleVoters makes the replicas that list no other voter recover, if there is
-// any sign of another node. No peer's
-// epoch protects such a replica, because it needs no peer for a majority.
+// checkSoleVoters makes the replicas that list no other voter recover, unless this process has just founded a cluster
+// of one node. No peer's epoch protects such a replica, because it needs no peer for a majority.
 func (n *Node) checkSoleVoters() {
 	n.diskCheck.contactDeadline = n.options.Runtime.Elapsed() + memberContactTimeout
-	if len(n.listUnregisteredJoinAddresses()) == 0 && len(n.directory.ListRegisteredNodes()) <= 1 && n.detectorPeer == 0 {
+	if n.isNewDirectory && len(n.listUnregisteredJoinAddresses()) == 0 && len(n.directory.ListRegisteredNodes()) <= 1 && n.detectorPeer == 0 {
 		return
 	}
 	shards := n.shared.Catalog.Shards() // Pending children are among them, although they start later.

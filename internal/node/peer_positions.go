@@ -20,6 +20,8 @@ const (
 	positionSaveBytesPerSecond = 32 << 10
 	// minPositionAdvance keeps idle nodes from saving each other's saves.
 	minPositionAdvance = 16
+	// messageCountMask selects the bits of a round that count messages, up to that value. The higher bits count round trips.
+	messageCountMask = 1<<16 - 1
 )
 
 // peerPositions holds the highest log position that each other node has announced.
@@ -28,8 +30,8 @@ const (
 // detector confirms the disk. But within an epoch, a log's position never falls. So a
 // peer that has heard from the node since the machine's snapshot holds proof of the restore.
 //
-// A resumed leader can log past that position on its own. So messages also carry a round, which
-// rises only when the receiver echoes it: a resumed process cannot reach the round that a peer holds.
+// A resumed leader can log past that position on its own. So messages also carry a round, whose count of round trips
+// rises only when the receiver echoes it. Neither a resumed process nor its successors can reach the count that a peer holds.
 //
 // The local detector gets each position before its message is handled. A process that starts
 // without the detector has only those in the identity, but then its replicas recover.
@@ -38,8 +40,10 @@ type peerPositions struct {
 	latest map[ids.NodeID]*statepb.PeerPosition
 	// unsavedAdvances holds how far each peer's position has moved since takeChanges returned it.
 	unsavedAdvances map[ids.NodeID]uint64
-	// echoedRounds holds the highest round of this process that each peer has echoed.
-	echoedRounds map[ids.NodeID]uint64
+	// sentRounds holds the round of the last message to each peer.
+	sentRounds map[ids.NodeID]uint64
+	// nextRounds holds the round that follows each peer's last echo. It takes effect once the detector has it.
+	nextRounds map[ids.NodeID]uint64
 	// minRounds holds the round of each entry of latest when the last connection to its peer ended.
 	minRounds map[ids.NodeID]uint64
 }
@@ -47,7 +51,7 @@ type peerPositions struct {
 func newPeerPositions(stored []*statepb.PeerPosition) *peerPositions {
 	p := &peerPositions{
 		latest: make(map[ids.NodeID]*statepb.PeerPosition), unsavedAdvances: make(map[ids.NodeID]uint64),
-		echoedRounds: make(map[ids.NodeID]uint64), minRounds: make(map[ids.NodeID]uint64),
+		sentRounds: make(map[ids.NodeID]uint64), nextRounds: make(map[ids.NodeID]uint64), minRounds: make(map[ids.NodeID]uint64),
 	}
 	for _, entry := range stored {
 		p.latest[ids.NodeID(entry.NodeId)], p.minRounds[ids.NodeID(entry.NodeId)] = entry.CloneVT(), entry.Round
@@ -56,8 +60,10 @@ func newPeerPositions(stored []*statepb.PeerPosition) *peerPositions {
 }
 
 // mergePositions adopts each of the detector's positions that is later than the identity's.
+// The node's own rounds continue at the highest value that the last process can have sent.
 func (p *peerPositions) mergePositions(positions []diskio.PeerPosition) {
 	for _, position := range positions {
+		p.nextRounds[position.Peer], p.sentRounds[position.Peer] = position.LocalRound, position.LocalRound|messageCountMask
 		known := p.latest[position.Peer]
 		if cmp.Or(cmp.Compare(position.DiskEpoch, known.GetDiskEpoch()), cmp.Compare(position.LogPosition, known.GetLogPosition()),
 			cmp.Compare(position.StartPosition, known.GetStartPosition()), cmp.Compare(position.Round, known.GetRound())) > 0 {
@@ -76,7 +82,10 @@ func (p *peerPositions) recordPosition(peer ids.NodeID, message *peerpb.Message)
 	defer p.mu.Unlock()
 	known := p.latest[peer]
 	switch {
-	case message.BootId == 0 || message.DiskEpoch < known.GetDiskEpoch(): // 729ebc2 sends no position.
+	case message.DiskEpoch < known.GetDiskEpoch():
+	case message.DiskEpoch == known.GetDiskEpoch() && message.StartPosition > known.StartPosition &&
+		message.Round&messageCountMask == messageCountMask && message.Round < known.Round:
+		return false // A later process continues from a round that an earlier one had passed.
 	case message.DiskEpoch > known.GetDiskEpoch(), message.BootId != known.BootId && message.StartPosition >= known.LogPosition:
 		p.latest[peer] = &statepb.PeerPosition{
 			NodeId: uint64(peer), DiskEpoch: message.DiskEpoch, BootId: message.BootId,
@@ -118,17 +127,28 @@ func (p *peerPositions) recordDisconnection(peer ids.NodeID) {
 func (p *peerPositions) recordEcho(peer ids.NodeID, round uint64) (wasSent bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	current := p.echoedRounds[peer] + 1
-	if round == current {
-		p.echoedRounds[peer] = round
+	sent := p.sentRounds[peer]
+	if round != 0 && round <= sent && round|messageCountMask == sent|messageCountMask {
+		p.nextRounds[peer] = (sent | messageCountMask) + 1
 	}
-	return round <= current
+	return round <= sent
 }
 
-func (p *peerPositions) getRound(peer ids.NodeID) uint64 {
+// beginRound takes the LocalRound of a position that the detector has stored.
+func (p *peerPositions) beginRound(peer ids.NodeID, round uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.echoedRounds[peer] + 1
+	p.sentRounds[peer] = max(p.sentRounds[peer], round)
+}
+
+// takeRound returns the round of the next message to peer.
+func (p *peerPositions) takeRound(peer ids.NodeID) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	round := p.sentRounds[peer]
+	round = min(round+1, round|messageCountMask)
+	p.sentRounds[peer] = round
+	return round
 }
 
 // getPosition returns the zero value if peer has announced no position.
@@ -138,7 +158,7 @@ func (p *peerPositions) getPosition(peer ids.NodeID) diskio.PeerPosition {
 	known := p.latest[peer]
 	return diskio.PeerPosition{
 		Peer: ids.NodeID(known.GetNodeId()), DiskEpoch: known.GetDiskEpoch(), BootID: known.GetBootId(),
-		StartPosition: known.GetStartPosition(), LogPosition: known.GetLogPosition(), Round: known.GetRound(),
+		StartPosition: known.GetStartPosition(), LogPosition: known.GetLogPosition(), Round: known.GetRound(), LocalRound: p.nextRounds[peer],
 	}
 }
 
@@ -161,7 +181,7 @@ func (n *Node) setPositions(to ids.NodeID, message *peerpb.Message) {
 	message.StartPosition, message.LogPosition = n.diskCheck.startPosition, n.diskCheck.announcedPosition.Load()
 	known := n.peerPositions.getPosition(to)
 	message.ReceiverDiskEpoch, message.ReceiverLogPosition = known.DiskEpoch, known.LogPosition
-	message.Round, message.ReceiverBootId, message.ReceiverRound = n.peerPositions.getRound(to), known.BootID, known.Round
+	message.Round, message.ReceiverBootId, message.ReceiverRound = n.peerPositions.takeRound(to), known.BootID, known.Round
 }
 
 // checkPositions returns false if message shows that this node was restored, or its round is outdated. If
@@ -190,6 +210,7 @@ func (n *Node) storePeerPosition(peer ids.NodeID) {
 		if err := c.detector.StorePeerPosition(position); err != nil {
 			n.options.Logger.Warn("the rollback detector cannot store a peer's log position; the next start counts as a reboot", "peer", peer, "error", err)
 		}
+		n.peerPositions.beginRound(peer, position.LocalRound)
 	}
 }
 

@@ -161,7 +161,7 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 		}
 		if old := batch.Get(shard); s.keepsRaftState(old, id, state.Entry.Index) {
 			record.Recovering, record.VoteFloorTerm, record.RecoveredThroughIndex = old.Recovering, old.VoteFloorTerm, old.RecoveredThroughIndex
-			record.MissedCutoverEpoch = old.MissedCutoverEpoch
+			record.MissedCutoverEpoch, record.LedTerm = old.MissedCutoverEpoch, old.LedTerm
 		}
 		batch.Create(record, state.Entry)
 	})

@@ -151,6 +151,7 @@ func (n *Node) Start() (err error) {
 	n.directory.Start()
 	n.startPeriodicTasks()
 	n.schedulePositionSave()
+	n.repeatTask(machineCheckInterval, func() { n.options.checkMachine() })
 	n.repeatTask(firstNodePingInterval, n.pingFirstNode)
 	(&healthSampler{node: n}).scheduleReading()
 	return nil

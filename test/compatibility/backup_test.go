@@ -28,6 +28,7 @@ func TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode(t *testing.T) {
 	harness.RunOn(t, target, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
 	harness.RunOn(t, target, "shard", "split", "2", "--at", "m").RequireSuccess(t)
 	require.NoError(t, target.Restart(harness.NewContext(t), 0))
+	require.NoError(t, target.WaitUntilServing(harness.NewContext(t)))
 	harness.RunOn(t, target, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
 	require.Equal(t, "1\n", harness.RunOn(t, target, "get", "sold").RequireSuccess(t))
 	harness.RunOn(t, target, "incr", "sold").RequireSuccess(t)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ type incarnation struct {
 	isDead bool
 	// mayFail is set once a disk fault has given the process a reason to stop.
 	mayFail bool
+	// isMachineRestored means that the generation counter has changed since the process started.
+	isMachineRestored bool
 }
 
 // Send implements node.Network.
@@ -84,7 +87,7 @@ func (i *incarnation) join(token uint64) {
 // fail ends the process, which a supervisor then restarts.
 func (i *incarnation) fail(err error) {
 	if m := i.machine; !i.isDead {
-		if !i.mayFail {
+		if !i.mayFail && !errors.Is(err, node.ErrMachineRestored) {
 			m.cluster.Failf("%s failed without a disk fault: %v", m.Name, err)
 		}
 		m.cluster.Logf("%s: failed: %v", m.Name, err)

@@ -107,6 +107,7 @@ func (m *Machine) openNode() *incarnation {
 	options.OpenRollbackDetector = func(uint64) (diskio.RollbackDetector, error) { return m.detector, nil }
 	options.JoinAddresses, options.ProbeJoinAddress = m.JoinAddresses, m.probeAddress
 	options.Network, options.OnFailure = i, i.fail
+	options.IsMachineRestored = func() bool { return i.isMachineRestored }
 	var err error
 	if i.node, err = node.Open(options); errors.Is(err, raftlog.ErrCorrupt) && m.isLogCorrupt {
 		m.WipeDisk() // as the error tells the operator to
@@ -179,6 +180,14 @@ func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	m.cluster.Logf("%s: replace disk", m.Name)
 	m.Disk, m.isDiskFull, m.isLogCorrupt = backup, false, false
 	backup.SetFreeBytes(sim.DiskBytes)
+}
+
+// ReportRestore is a hypervisor's change of the generation counter, which precedes the resumption from a snapshot.
+func (m *Machine) ReportRestore() {
+	m.cluster.Logf("%s: new generation", m.Name)
+	if m.detector = (&diskio.MemoryRollbackDetector{}); m.running != nil {
+		m.running.isMachineRestored = true
+	}
 }
 
 // Migrate kills the process, and gives its address to another machine with a copy of its disk.

@@ -30,7 +30,16 @@ func checkConflictsShareValue(s *scenario, conflictCount int) {
 	// These writes stay out of the history, which would add a mutation to each.
 	s.leader.Send(NewPut("map#", strings.Repeat("x", valueBytes)), func(*pb.Response) {})
 	s.RunFor(time.Second)
-	startBytes, reportedBytes := s.leader.Node().Stats().Log.WrittenBytes, 0
+	// The log's written bytes would mostly count its syncs, each of which is padded to a block.
+	entryBytes, reportedBytes := 0, 0
+	s.Network.Drop(func(p *Packet) bool {
+		for _, entry := range p.Message.Replica.GetRaft().GetEntries() {
+			if p.To == s.follower {
+				entryBytes += len(entry.Data)
+			}
+		}
+		return false
+	})
 	for index := range conflictCount {
 		hold := NewPut("map#", "1")
 		hold.Txn.Conditions = []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: hold.FirstKey()}}
@@ -40,5 +49,6 @@ func checkConflictsShareValue(s *scenario, conflictCount int) {
 	}
 	s.RunFor(time.Second)
 	s.Equal(conflictCount*valueBytes, reportedBytes)
-	s.Less(int(s.leader.Node().Stats().Log.WrittenBytes-startBytes), reportedBytes/8)
+	s.Positive(entryBytes)
+	s.Less(entryBytes, reportedBytes/13)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -16,6 +17,16 @@ func snapshotMachine(m *Machine) (restore func()) {
 		m.RestoreDisk(disk)
 		m.detector = detector
 	}
+}
+
+// loseWriteOfFollower has s.leader and s.follower acknowledge a write, and leaves only lagging and the copy that restore installs.
+func (s *scenario) loseWriteOfFollower(lagging *Machine, restore func()) {
+	s.Network.Isolate(lagging)
+	s.executeThrough(s.leader, NewPut(leftKey, "1"))
+	s.leader.Kill()
+	restore()
+	s.follower.Start()
+	s.Network.Heal()
 }
 
 func TestPeerRefusesMachineRestoredFromBeforeItsLastMessage(t *testing.T) {
@@ -40,6 +51,54 @@ func TestPeerRefusesMachineRestoredFromBeforeItsLastMessage(t *testing.T) {
 			s.other.Start()
 		})
 		s.requireReadWaitsForLeader(s.other)
+	})
+}
+
+// s.other hears nothing after the snapshot, so only the hypervisor has evidence.
+func TestReportedRestoreCountsAsReboot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		restore := snapshotMachine(s.follower)
+		s.loseWriteOfFollower(s.other, func() {
+			restore()
+			s.follower.ReportRestore()
+		})
+		s.requireReadWaitsForLeader(s.other)
+	})
+}
+
+func TestProcessSendsAndAnswersNothingAfterReportedRestore(t *testing.T) {
+	t.Parallel()
+	for name, nodeCount := range map[string]int{"one node": 1, "three nodes": 3} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.executeThrough(s.leader, NewGet(leftKey))
+				resumed := s.leader.running
+				sent := s.Network.Drop(func(p *Packet) bool { return p.From.running == resumed })
+				s.leader.ReportRestore()
+				read := s.sendOnce(cmp.Or(s.follower, s.leader), NewGet(leftKey))
+				s.True(s.RunUntil(func() bool { return resumed.isDead }, 100*time.Millisecond))
+				s.False(isDecided(read.Response))
+				s.Empty(sent.Packets)
+				if nodeCount == 1 { // Check sees only the entries that cross the network.
+					s.waitForRunningMachine()
+					s.growFromOneNode()
+				}
+			}, withNodeCount(nodeCount))
+		})
+	}
+}
+
+// A machine that is only suspended to a snapshot gets a new generation too.
+func TestReportedRestoresUnderLoadLoseNoWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		for _, machines := range [][]*Machine{{s.leader}, {s.follower}, s.Machines} {
+			s.RunFor(2 * time.Second)
+			for _, m := range machines {
+				m.ReportRestore()
+			}
+		}
+		s.put(leftKey, "1")
 	})
 }
 
@@ -84,9 +143,10 @@ func TestResumedProcessLearnsOfItsRestoreFromPeer(t *testing.T) {
 }
 
 func TestMembersReachOneNodeCopyWithoutJoinAddress(t *testing.T) {
-	variants := nameVariants("copy is a member", "its replicas have moved", "members reach it late")
+	variants := nameVariants("copy is a member", "its replicas have moved", "members reach it late", "its machine has not rebooted")
 	runScenarios(t, variants, func(s *scenario, variant string) {
-		backup := s.leader.Disk.Clone()
+		returnToOriginal := s.leader.Migrate()
+		s.leader.Start()
 		s.growFromOneNode()
 		if variant != "copy is a member" {
 			s.spare = s.AddMachine()
@@ -97,8 +157,9 @@ func TestMembersReachOneNodeCopyWithoutJoinAddress(t *testing.T) {
 				s.WaitUntil("the replica has moved", func() bool { return len(s.listStores(s.leader, shardID)) == 0 })
 			}
 		}
-		reboot(s.leader)
-		s.leader.RestoreDisk(backup)
+		if returnToOriginal(); variant != "its machine has not rebooted" {
+			reboot(s.leader)
+		}
 		s.RunFor(10 * time.Second)
 		isLeading := func() bool { return s.getLeaderStatus(s.leader, s.parentID) != nil }
 		s.Network.Isolate(s.leader)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -18,17 +19,23 @@ func (s *scenario) snapshotLeader() *scenario {
 }
 
 // resumeLeader replaces s.leader, which has lost power, with the leader of snapshot.
-// That process proposes restore.writeCount writes before it reaches s's other nodes, and one more at that moment.
+// That process proposes restore.writeCount writes before it reaches s's other nodes, and a few more from that moment.
 func (s *scenario) resumeLeader(snapshot *scenario, restore leaderRestore) {
-	snapshot.Network.Isolate(snapshot.leader)
+	if snapshot.Network.Isolate(snapshot.leader); restore.isReported {
+		snapshot.leader.ReportRestore()
+	}
 	for range restore.writeCount {
 		snapshot.sendOnce(snapshot.leader, NewPut(rightKey, "2"))
 		snapshot.RunFor(5 * time.Millisecond)
 	}
-	if restore.restartsLeader {
-		snapshot.leader.Kill()
+	if restore.endLeader != nil {
+		restore.endLeader(snapshot.leader)
 		snapshot.leader.Start()
 	}
+	for _, m := range s.Machines { // The snapshot's TCP connections cannot continue.
+		m.Call(func(n *node.Node) { n.NotifyPeerConnected(s.leader.ID) })
+	}
+	s.RunFor(maxLinkDelay)
 	forwardPackets := func(from, to *scenario, match func(*Packet) bool) {
 		from.Network.Drop(func(p *Packet) bool {
 			clear(from.monitor.shards) // It sees the messages of only one run.
@@ -39,24 +46,32 @@ func (s *scenario) resumeLeader(snapshot *scenario, restore leaderRestore) {
 			return false
 		})
 	}
-	forwardPackets(s, snapshot, func(p *Packet) bool { return p.To == s.leader })
+	firstReplyTime := s.Elapsed() + 50*time.Millisecond // The last writes reach the peers before any can tell the leader.
+	forwardPackets(s, snapshot, func(p *Packet) bool { return p.To == s.leader && s.Elapsed() >= firstReplyTime })
 	forwardPackets(snapshot, s, func(p *Packet) bool { return p.From == snapshot.leader })
 	var advanceSnapshot func()
 	advanceSnapshot = func() {
 		snapshot.Scheduler.RunFor(time.Millisecond)
 		s.After(time.Millisecond, advanceSnapshot)
 	}
-	snapshot.sendOnce(snapshot.leader, NewPut(rightKey, "2"))
 	advanceSnapshot()
+	for range 8 { // A follower that accepts them can have a longer log than the forgotten one.
+		snapshot.sendOnce(snapshot.leader, NewPut(rightKey, "2"))
+		s.RunFor(5 * time.Millisecond)
+	}
+}
+
+func (s *scenario) transferLeadershipThroughOther(target *Machine) {
+	s.executeCommandThrough(s.other, &peerpb.Command{
+		ShardId: s.parentID, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(target.ID)},
+	})
+	s.RunFor(time.Second)
 }
 
 // readFromEachLeader returns the values of leftKey that each voter serves as the leader.
 func (s *scenario) readFromEachLeader(snapshot *scenario) (values []string) {
 	for _, m := range []*Machine{s.follower, s.other, s.leader} {
-		s.executeCommandThrough(s.other, &peerpb.Command{
-			ShardId: s.parentID, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(m.ID)},
-		})
-		s.RunFor(time.Second)
+		s.transferLeadershipThroughOther(m)
 		if m == s.leader {
 			s.NotNil(snapshot.getLeaderStatus(snapshot.leader, s.parentID))
 		}
@@ -68,18 +83,26 @@ func (s *scenario) readFromEachLeader(snapshot *scenario) (values []string) {
 // leaderRestore describes how a leader acknowledges a write of "1" to leftKey, and then returns to a snapshot.
 type leaderRestore struct {
 	writeCount int
+	// forgottenCount is the number of writes between the snapshot and the restore. It defaults to 3.
+	forgottenCount int
+	// isImmediate means that those writes directly follow the snapshot, and the restore follows them.
+	isImmediate bool
 	// isVoterDown means that s.other lacks the write, and s.follower is down during the restore.
 	isVoterDown   bool
 	restartsOther bool
 	rebootsPeers  bool
-	// restartsLeader ends the resumed process before it reaches a peer.
-	restartsLeader bool
+	// endLeader, if set, ends the resumed process before it reaches a peer.
+	endLeader func(*Machine)
+	// isReported means that the hypervisor changes the machine's generation counter.
+	isReported bool
 	// cutsAllPower makes both peers lose power together with the leader.
 	cutsAllPower bool
 	// hidesDisconnection means that no peer sees its connection to the leader end.
 	hidesDisconnection bool
 	// isOtherUninformed means that s.other hears nothing between the snapshot and the restore.
 	isOtherUninformed bool
+	// reachesOnlyOther means that s.other leads at the restore, and s.follower is down.
+	reachesOnlyOther bool
 	// isOneWay means that the leader gets no message from s.other between the snapshot and the restore.
 	isOneWay bool
 }
@@ -93,14 +116,14 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 	if restore.isOtherUninformed {
 		s.Network.Isolate(s.other)
 	}
-	if !restore.cutsAllPower { // A periodic save would record a later round.
+	if !restore.cutsAllPower && !restore.isImmediate { // A periodic save would record a later round.
 		s.RunFor(time.Second)
 	}
 	if restore.isVoterDown {
 		s.Network.Isolate(s.other)
 	}
 	s.executeThrough(s.leader, NewPut(leftKey, "1"))
-	for range 2 {
+	for count := 1; count < cmp.Or(restore.forgottenCount, 3); count++ {
 		s.executeThrough(s.leader, NewPut(rightKey, "1"))
 	}
 	if s.leader.LosePower(false); restore.isVoterDown {
@@ -124,9 +147,15 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 		s.other.Kill()
 		s.other.Start()
 	}
-	s.RunFor(5 * time.Second)
+	if !restore.isImmediate {
+		s.RunFor(5 * time.Second)
+	}
 	if restore.rebootsPeers {
 		rebootPeers()
+	}
+	if restore.reachesOnlyOther {
+		s.transferLeadershipThroughOther(s.other)
+		s.follower.Kill()
 	}
 	s.resumeLeader(snapshot, restore)
 	s.RunFor(5 * time.Second)
@@ -144,6 +173,19 @@ func TestResumedLeaderDiscardsItsUncommittedEntries(t *testing.T) {
 		"follower is in its term":     {isVoterDown: true},
 		"that follower has restarted": {isVoterDown: true, restartsOther: true},
 		"both peers have rebooted":    {writeCount: 6, rebootsPeers: true},
+
+		"leader restarts":                           {writeCount: 60, endLeader: (*Machine).Kill},
+		"leader restarts with a shorter log":        {writeCount: 1, endLeader: (*Machine).Kill},
+		"leader restarts with a voter down":         {writeCount: 60, endLeader: (*Machine).Kill, isVoterDown: true},
+		"leader reboots":                            {writeCount: 60, endLeader: reboot},
+		"leader reboots with a voter down":          {writeCount: 60, endLeader: reboot, isVoterDown: true},
+		"leader reboots beside an uninformed peer":  {writeCount: 60, endLeader: reboot, isVoterDown: true, isOtherUninformed: true},
+		"peers lose power before their save":        {writeCount: 60, cutsAllPower: true},
+		"peer sees no disconnection":                {isVoterDown: true, hidesDisconnection: true, forgottenCount: 1},
+		"messages passed one way":                   {isVoterDown: true, isOneWay: true, forgottenCount: 1},
+		"followers have only the forgotten entry":   {writeCount: 60, forgottenCount: 1, isImmediate: true, hidesDisconnection: true},
+		"first peer has only the forgotten entries": {writeCount: 60, isOtherUninformed: true, reachesOnlyOther: true},
+		"only the hypervisor has evidence":          {isVoterDown: true, isOtherUninformed: true, isReported: true},
 	} {
 		for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
 			runParallel(t, fmt.Sprint(name, "/seed=", seed), func(t *testing.T) {
@@ -154,7 +196,19 @@ func TestResumedLeaderDiscardsItsUncommittedEntries(t *testing.T) {
 	}
 }
 
-// A peer's record of an epoch can be too high (HANG-15), so an intact leader may discard its proposals too.
+// reportConflict answers an append as a replica does that holds other data for its last entry.
+func (s *scenario) reportConflict(p *Packet) {
+	sent := p.Message.Replica
+	entry := sent.Raft.Entries[len(sent.Raft.Entries)-1]
+	p.From.Call(func(n *node.Node) {
+		n.Receive(p.toID, []*peerpb.Message{{DiskEpoch: p.Message.ReceiverDiskEpoch, BootId: p.Message.ReceiverBootId, Round: p.Message.ReceiverRound, Replica: &peerpb.ReplicaMessage{
+			ShardId: sent.ShardId, FromReplicaId: sent.ToReplicaId, ToReplicaId: sent.FromReplicaId,
+			EntryChecksum: &peerpb.EntryChecksum{Term: entry.Term, Index: entry.Index}, IsConflict: true,
+		}}})
+	})
+}
+
+// An intact leader may discard proposals that no peer can confirm, or recover because a peer's record of its epoch is too high.
 func TestDiscardedProposalsOfIntactNodesLoseNoWrite(t *testing.T) {
 	runScenarios(t, nameVariants("leader", "every node", "leader at a cutover"), func(s *scenario, variant string) {
 		s.StartWorkload()
@@ -168,10 +222,14 @@ func TestDiscardedProposalsOfIntactNodesLoseNoWrite(t *testing.T) {
 				s.put(leftKey, "1")
 			}
 			leader := s.FindLeader(leftKey)
+			appends := s.Network.Hold(func(p *Packet) bool { return p.From == leader && len(p.Message.Replica.GetRaft().GetEntries()) > 0 })
 			for keyIndex := range 20 { // Concurrent writes in one partition make the linearizability check exponential.
 				s.sendOnce(leader, NewPut(fmt.Sprintf("p03-%d#key", keyIndex), fmt.Sprint(index)))
 				s.RunFor(100 * time.Microsecond)
 			}
+			s.WaitUntil("the leader proposes", func() bool { return len(appends.Packets) > 0 })
+			s.reportConflict(appends.Packets[len(appends.Packets)-1])
+			appends.Release()
 			for _, m := range s.Machines {
 				if m == leader || variant == "every node" {
 					m.Call(func(n *node.Node) { n.Receive(m.ID%3+1, []*peerpb.Message{{NewerDiskEpoch: (index + 1) << 40}}) })

@@ -16,14 +16,19 @@ import (
 type PeerPosition struct {
 	Peer                                                 ids.NodeID
 	DiskEpoch, BootID, StartPosition, LogPosition, Round uint64
+	// LocalRound is where the rounds of the local node's messages to Peer last began.
+	LocalRound uint64
 }
 
 // positionsSuffix extends the path of a detector's file to that of its positionTable. Another format needs another suffix.
-const positionsSuffix = ".positions"
+const positionsSuffix = ".positions2"
+
+// format1PositionsSuffix names the table of a release that stores no LocalRound.
+const format1PositionsSuffix = ".positions"
 
 // positionSlot holds a PeerPosition in native byte order. The used slots precede those whose peer is zero.
 type positionSlot struct {
-	peer, diskEpoch, bootID, startPosition, logPosition, round atomic.Uint64
+	peer, diskEpoch, bootID, startPosition, logPosition, round, localRound atomic.Uint64
 }
 
 const positionSlotBytes = int(unsafe.Sizeof(positionSlot{}))
@@ -113,6 +118,7 @@ func (d *FileRollbackDetector) LoadPeerPositions() (positions []PeerPosition) {
 		positions = append(positions, PeerPosition{
 			Peer: ids.NodeID(slot.peer.Load()), DiskEpoch: slot.diskEpoch.Load(), BootID: slot.bootID.Load(),
 			StartPosition: slot.startPosition.Load(), LogPosition: slot.logPosition.Load(), Round: slot.round.Load(),
+			LocalRound: slot.localRound.Load(),
 		})
 	}
 	return positions
@@ -132,6 +138,7 @@ func (d *FileRollbackDetector) StorePeerPosition(position PeerPosition) error {
 	if slot.peer.Load() != 0 && slot.diskEpoch.Load() == position.DiskEpoch && slot.bootID.Load() == position.BootID {
 		slot.logPosition.Store(position.LogPosition)
 		slot.round.Store(position.Round)
+		slot.localRound.Store(position.LocalRound)
 		return nil
 	}
 	stamp := d.record.stamp.Swap(0)
@@ -141,6 +148,7 @@ func (d *FileRollbackDetector) StorePeerPosition(position PeerPosition) error {
 	slot.startPosition.Store(position.StartPosition)
 	slot.logPosition.Store(position.LogPosition)
 	slot.round.Store(position.Round)
+	slot.localRound.Store(position.LocalRound)
 	d.record.stamp.Store(stamp)
 	return nil
 }

@@ -15,8 +15,8 @@ func TestPeerPositionsSurviveProcessButNotReboot(t *testing.T) {
 	path := storeAndClose(t, logID, directory, 0) + positionsSuffix
 	var expected []PeerPosition
 	// Each process replaces the positions of the last, and extends the file.
-	for index, position := range []PeerPosition{{0, 5, 6, 7, 8, 3}, {0, 5, 6, 7, 9, 4}, {0, 5, 7, 9, 10, 1}, {0, 6, 7, 9, 2, 3}} {
-		detector, err := OpenRollbackDetector(logID, directory)
+	for index, position := range []PeerPosition{{0, 5, 6, 7, 8, 3, 11}, {0, 5, 6, 7, 9, 4, 12}, {0, 5, 7, 9, 10, 1, 13}, {0, 6, 7, 9, 2, 3, 14}} {
+		detector, err := OpenRollbackDetector(logID, directory, 0)
 		require.NoError(t, err)
 		require.Equal(t, expected, detector.LoadPeerPositions())
 		expected = nil
@@ -30,7 +30,7 @@ func TestPeerPositionsSurviveProcessButNotReboot(t *testing.T) {
 	storeAndClose(t, logID, directory, 2)
 	require.FileExists(t, path)
 
-	detector, err := OpenRollbackDetector(logID, directory)
+	detector, err := OpenRollbackDetector(logID, directory, 0)
 	require.NoError(t, err)
 	require.Empty(t, detector.LoadPeerPositions())
 	require.NoError(t, detector.StorePeerPosition(expected[0]))

@@ -64,7 +64,7 @@ type FileRollbackDetector struct {
 	file    *os.File // locked
 	mapping []byte
 	record  *detectorRecord
-	stamp   uint64 // identifies the format and the current boot; never 0
+	stamp   uint64 // identifies the format, the boot and the virtual machine's generation; never 0
 	// positions has a file of its own, because 729ebc2 truncates this one after the path.
 	positions positionTable
 	// isIncomplete means that a peer's position could not be stored, so record.stamp stays zero.
@@ -76,8 +76,8 @@ func formatDetectorPath(name string) string {
 }
 
 // OpenRollbackDetector opens or creates the rollback detector that all copies
-// of the log with logID share, whatever their paths.
-func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDetector, err error) {
+// of the log with logID share, whatever their paths. Another vmGeneration counts as another boot.
+func OpenRollbackDetector(logID uint64, dataDirectory string, vmGeneration uint64) (_ *FileRollbackDetector, err error) {
 	if dataDirectory, err = filepath.Abs(dataDirectory); err != nil {
 		return nil, err
 	}
@@ -99,10 +99,11 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 	d := &FileRollbackDetector{
 		file: file, mapping: mapping,
 		record: (*detectorRecord)(unsafe.Pointer(&mapping[0])),
-		stamp:  binary.LittleEndian.Uint64(digest[:]) | 1,
+		stamp:  (binary.LittleEndian.Uint64(digest[:]) + 2*vmGeneration) | 1,
 	}
 	_, _, isKnown := d.Load()
-	if err := d.positions.open(file.Name()+positionsSuffix, isKnown); err != nil {
+	isTableOutdated := os.Remove(file.Name()+format1PositionsSuffix) == nil
+	if err := d.positions.open(file.Name()+positionsSuffix, isKnown && !isTableOutdated); err != nil {
 		return nil, errors.Join(err, os.Remove(file.Name()), d.Close())
 	}
 	if !d.positions.hasSlot(0) {

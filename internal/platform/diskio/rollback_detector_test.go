@@ -21,7 +21,7 @@ func newDataDirectory(t testing.TB) string {
 }
 
 func openTestRollbackDetector(t testing.TB, logID uint64) *FileRollbackDetector {
-	detector, err := OpenRollbackDetector(logID, newDataDirectory(t))
+	detector, err := OpenRollbackDetector(logID, newDataDirectory(t), 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, detector.Close()) })
 	return detector
@@ -29,7 +29,7 @@ func openTestRollbackDetector(t testing.TB, logID uint64) *FileRollbackDetector 
 
 // storeAndClose leaves a detector with epoch 1, position 2 and peer 3, and returns its path.
 func storeAndClose(t *testing.T, logID uint64, directory string, stampOffset uint64) string {
-	detector, err := OpenRollbackDetector(logID, directory)
+	detector, err := OpenRollbackDetector(logID, directory, 0)
 	require.NoError(t, err)
 	detector.stamp += stampOffset
 	detector.Store(1, 2)
@@ -60,19 +60,32 @@ func TestRollbackDetectorOfAnotherBootIsUnknown(t *testing.T) {
 	require.Zero(t, detector.LoadPeer())
 }
 
+func TestRollbackDetectorOfAnotherGenerationIsUnknown(t *testing.T) {
+	logID, directory := rand.Uint64(), newDataDirectory(t)
+	storeAndClose(t, logID, directory, 0)
+	for _, isExpectedKnown := range []bool{false, true} {
+		detector, err := OpenRollbackDetector(logID, directory, 1)
+		require.NoError(t, err)
+		_, _, isKnown := detector.Load()
+		require.Equal(t, isExpectedKnown, isKnown)
+		detector.Store(1, 2)
+		require.NoError(t, detector.Close())
+	}
+}
+
 func TestCopiesOfOneLogShareOneDetector(t *testing.T) {
 	logID := rand.Uint64()
 	storeAndClose(t, logID, newDataDirectory(t), 0)
 	detector := openTestRollbackDetector(t, logID)
 	epoch, position, _ := detector.Load()
 	require.Equal(t, [3]uint64{1, 2, 3}, [3]uint64{epoch, position, uint64(detector.LoadPeer())})
-	_, err := OpenRollbackDetector(logID, newDataDirectory(t))
+	_, err := OpenRollbackDetector(logID, newDataDirectory(t), 0)
 	require.ErrorIs(t, err, ErrDetectorInUse)
 }
 
 func TestOpenRemovesOnlyDetectorsOfDeletedDirectoriesWithoutAPeer(t *testing.T) {
 	createUnused := func(directory string) string {
-		detector, err := OpenRollbackDetector(rand.Uint64(), directory)
+		detector, err := OpenRollbackDetector(rand.Uint64(), directory, 0)
 		require.NoError(t, err)
 		require.NoError(t, detector.Close())
 		return detector.file.Name()
@@ -90,7 +103,7 @@ func TestOpenRemovesOnlyDetectorsOfDeletedDirectoriesWithoutAPeer(t *testing.T) 
 func TestKilledProcessLeavesNoMixedValues(t *testing.T) {
 	const idVariable, directoryVariable, positionsPerEpoch = "TEST_LOG_ID", "TEST_DATA_DIRECTORY", 8
 	if logID, err := strconv.ParseUint(os.Getenv(idVariable), 10, 64); err == nil {
-		detector, err := OpenRollbackDetector(logID, os.Getenv(directoryVariable))
+		detector, err := OpenRollbackDetector(logID, os.Getenv(directoryVariable), 0)
 		require.NoError(t, err)
 		for position := range uint64(1 << 32) {
 			detector.Store(position/positionsPerEpoch, position)

@@ -76,7 +76,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // In the order of an attempt.
@@ -136,7 +136,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -151,7 +151,7 @@ type Message struct {
 	// The synced position of the sender's log when its process started, and now.
 	StartPosition uint64 `protobuf:"varint,9,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	LogPosition   uint64 `protobuf:"varint,10,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	// One more than the highest receiver_round that the sender's process has seen from the receiver.
+	// Rises with each message, and by much more with each receiver_round that completes a round trip.
 	Round uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
 	// The latest disk_epoch, log_position, boot_id and round that the sender has seen from the receiver.
 	ReceiverDiskEpoch   uint64 `protobuf:"fixed64,16,opt,name=receiver_disk_epoch,json=receiverDiskEpoch,proto3" json:"receiver_disk_epoch,omitempty"`
@@ -484,6 +484,10 @@ type ReplicaMessage struct {
 	SeedReport    *SeedReport            `protobuf:"bytes,15,opt,name=seed_report,json=seedReport,proto3" json:"seed_report,omitempty"`
 	Wake          *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
 	CommitHint    *CommitHint            `protobuf:"bytes,16,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
+	// On an append, the entry that precedes its entries. On votes and recovery messages, the sender's last entry.
+	EntryChecksum *EntryChecksum `protobuf:"bytes,100,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
+	// The sender dropped a message, because its own entry, in entry_checksum, has other data.
+	IsConflict    bool `protobuf:"varint,101,opt,name=is_conflict,json=isConflict,proto3" json:"is_conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +599,90 @@ func (x *ReplicaMessage) GetCommitHint() *CommitHint {
 	return nil
 }
 
+func (x *ReplicaMessage) GetEntryChecksum() *EntryChecksum {
+	if x != nil {
+		return x.EntryChecksum
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetIsConflict() bool {
+	if x != nil {
+		return x.IsConflict
+	}
+	return false
+}
+
+// EntryChecksum tells apart two entries with the same term and index.
+type EntryChecksum struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The CRC-32C of the entry's data, unless the sender's log has truncated it, and knows only its ID.
+	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	IsTruncated   bool   `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryChecksum) Reset() {
+	*x = EntryChecksum{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryChecksum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryChecksum) ProtoMessage() {}
+
+func (x *EntryChecksum) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryChecksum.ProtoReflect.Descriptor instead.
+func (*EntryChecksum) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EntryChecksum) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryChecksum) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryChecksum) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *EntryChecksum) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
 // CommitHint names a committed entry, for a member that has no leader to learn that from.
 type CommitHint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +694,7 @@ type CommitHint struct {
 
 func (x *CommitHint) Reset() {
 	*x = CommitHint{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +706,7 @@ func (x *CommitHint) String() string {
 func (*CommitHint) ProtoMessage() {}
 
 func (x *CommitHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +719,7 @@ func (x *CommitHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHint.ProtoReflect.Descriptor instead.
 func (*CommitHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitHint) GetTerm() uint64 {
@@ -681,7 +769,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +781,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +794,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Raft) GetType() int32 {
@@ -841,7 +929,7 @@ type MemberHold struct {
 
 func (x *MemberHold) Reset() {
 	*x = MemberHold{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +941,7 @@ func (x *MemberHold) String() string {
 func (*MemberHold) ProtoMessage() {}
 
 func (x *MemberHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +954,7 @@ func (x *MemberHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberHold.ProtoReflect.Descriptor instead.
 func (*MemberHold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberHold) GetReplicaId() uint64 {
@@ -902,7 +990,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1002,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1015,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -970,7 +1058,7 @@ type SplitReport struct {
 
 func (x *SplitReport) Reset() {
 	*x = SplitReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1070,7 @@ func (x *SplitReport) String() string {
 func (*SplitReport) ProtoMessage() {}
 
 func (x *SplitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1083,7 @@ func (x *SplitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReport.ProtoReflect.Descriptor instead.
 func (*SplitReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SplitReport) GetSplitId() uint64 {
@@ -1034,7 +1122,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1134,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1147,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -1110,7 +1198,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1210,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1223,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1207,7 +1295,7 @@ type DescriptorExchange struct {
 
 func (x *DescriptorExchange) Reset() {
 	*x = DescriptorExchange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1307,7 @@ func (x *DescriptorExchange) String() string {
 func (*DescriptorExchange) ProtoMessage() {}
 
 func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1320,7 @@ func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
 func (*DescriptorExchange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescriptorExchange) GetShardId() uint64 {
@@ -1267,7 +1355,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1367,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1380,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Wake) GetResignedTerm() uint64 {
@@ -1312,7 +1400,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1412,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1425,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -1386,7 +1474,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1486,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1499,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1550,7 +1638,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1650,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1663,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -1640,7 +1728,7 @@ type LinkSample struct {
 
 func (x *LinkSample) Reset() {
 	*x = LinkSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1740,7 @@ func (x *LinkSample) String() string {
 func (*LinkSample) ProtoMessage() {}
 
 func (x *LinkSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1753,7 @@ func (x *LinkSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
 func (*LinkSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LinkSample) GetNodeId() uint64 {
@@ -1747,7 +1835,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1847,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1860,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -1868,7 +1956,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1968,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1981,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -1955,7 +2043,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2055,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2068,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -2032,7 +2120,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2132,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2145,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -2206,7 +2294,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2306,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2319,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -2254,7 +2342,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2354,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2367,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2338,7 +2426,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2438,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2451,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -2420,7 +2508,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2520,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2533,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -2522,7 +2610,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2622,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2635,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -2636,7 +2724,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2736,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2749,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2709,7 +2797,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2809,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2822,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2763,7 +2851,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2863,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2876,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2822,7 +2910,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2922,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2935,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2880,7 +2968,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2980,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2993,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2982,7 +3070,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3082,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3095,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3068,7 +3156,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xcc\x04\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xb4\x05\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3082,7 +3170,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"seedReport\x12)\n" +
 	"\x04wake\x18\f \x01(\v2\x15.splitkv.peer.v1.WakeR\x04wake\x12<\n" +
 	"\vcommit_hint\x18\x10 \x01(\v2\x1b.splitkv.peer.v1.CommitHintR\n" +
-	"commitHint\"6\n" +
+	"commitHint\x12E\n" +
+	"\x0eentry_checksum\x18d \x01(\v2\x1e.splitkv.peer.v1.EntryChecksumR\rentryChecksum\x12\x1f\n" +
+	"\vis_conflict\x18e \x01(\bR\n" +
+	"isConflict\"x\n" +
+	"\rEntryChecksum\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12!\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"6\n" +
 	"\n" +
 	"CommitHint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -3333,7 +3429,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -3341,100 +3437,102 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*MemberEpoch)(nil),           // 3: splitkv.peer.v1.MemberEpoch
 	(*MessageBatch)(nil),          // 4: splitkv.peer.v1.MessageBatch
 	(*ReplicaMessage)(nil),        // 5: splitkv.peer.v1.ReplicaMessage
-	(*CommitHint)(nil),            // 6: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 7: splitkv.peer.v1.Raft
-	(*MemberHold)(nil),            // 8: splitkv.peer.v1.MemberHold
-	(*Entry)(nil),                 // 9: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 10: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 11: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 12: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 13: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 14: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 15: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 16: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 17: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 18: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 19: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 20: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 21: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 22: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 23: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 24: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 25: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 26: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 27: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 28: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 29: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 30: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 31: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 32: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 33: splitkv.peer.v1.TxnCommit
-	(*v1.SplitProgress)(nil),      // 34: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 35: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 36: splitkv.v1.Request
-	(*v1.Response)(nil),           // 37: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 38: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 39: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 40: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 41: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 42: splitkv.v1.GetNodeResponse
+	(*EntryChecksum)(nil),         // 6: splitkv.peer.v1.EntryChecksum
+	(*CommitHint)(nil),            // 7: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 8: splitkv.peer.v1.Raft
+	(*MemberHold)(nil),            // 9: splitkv.peer.v1.MemberHold
+	(*Entry)(nil),                 // 10: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 11: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 12: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 13: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 14: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 15: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 16: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 17: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 18: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 19: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 20: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 21: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 22: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 23: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 24: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 25: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 26: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 27: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 28: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 29: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 30: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 31: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 32: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 33: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 34: splitkv.peer.v1.TxnCommit
+	(*v1.SplitProgress)(nil),      // 35: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 36: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 37: splitkv.v1.Request
+	(*v1.Response)(nil),           // 38: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 39: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 40: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 41: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 42: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 43: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
-	16, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	17, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
 	5,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	16, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	13, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	13, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	32, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	19, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	20, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	26, // 9: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	17, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	14, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	14, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	33, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	20, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	21, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	27, // 9: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	2,  // 10: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	7,  // 11: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	10, // 12: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	11, // 13: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	12, // 14: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	15, // 15: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	28, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	14, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	6,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	9,  // 19: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	8,  // 20: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	34, // 21: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	35, // 22: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	35, // 23: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	35, // 24: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 25: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	17, // 26: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	18, // 27: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	36, // 28: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	22, // 29: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	21, // 30: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	37, // 31: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	25, // 32: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	21, // 33: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	23, // 34: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	38, // 35: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	24, // 36: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	39, // 37: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	40, // 38: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	41, // 39: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	42, // 40: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	27, // 41: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	30, // 42: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	30, // 43: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	31, // 44: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	35, // 45: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	29, // 46: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 47: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	40, // 48: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	33, // 49: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	8,  // 11: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	11, // 12: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	12, // 13: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	13, // 14: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	16, // 15: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	29, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	15, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	7,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	6,  // 19: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	10, // 20: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	9,  // 21: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	35, // 22: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	36, // 23: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	36, // 24: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	36, // 25: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 26: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	18, // 27: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	19, // 28: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	37, // 29: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	23, // 30: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	22, // 31: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	38, // 32: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	26, // 33: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	22, // 34: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	24, // 35: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	39, // 36: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	25, // 37: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	40, // 38: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	41, // 39: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	42, // 40: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	43, // 41: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	28, // 42: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	31, // 43: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	31, // 44: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	32, // 45: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	36, // 46: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	30, // 47: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 48: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	41, // 49: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	34, // 50: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3442,7 +3540,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[21].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -3458,7 +3556,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

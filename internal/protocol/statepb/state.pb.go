@@ -1004,7 +1004,9 @@ type Catalog struct {
 	// it had recovered. In that epoch, the disk has forgotten no descendant.
 	MissedCutoverEpoch uint64 `protobuf:"fixed64,10,opt,name=missed_cutover_epoch,json=missedCutoverEpoch,proto3" json:"missed_cutover_epoch,omitempty"`
 	// Earlier releases ignore it.
-	Damage        Catalog_Damage `protobuf:"varint,11,opt,name=damage,proto3,enum=splitkv.state.v1.Catalog_Damage" json:"damage,omitempty"`
+	Damage Catalog_Damage `protobuf:"varint,11,opt,name=damage,proto3,enum=splitkv.state.v1.Catalog_Damage" json:"damage,omitempty"`
+	// The last term in which the replica led.
+	LedTerm       uint64 `protobuf:"varint,100,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1116,13 @@ func (x *Catalog) GetDamage() Catalog_Damage {
 		return x.Damage
 	}
 	return Catalog_DAMAGE_UNSPECIFIED
+}
+
+func (x *Catalog) GetLedTerm() uint64 {
+	if x != nil {
+		return x.LedTerm
+	}
+	return 0
 }
 
 // Identity is a node's durable record of itself.
@@ -1450,7 +1459,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xda\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf5\x05\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -1466,7 +1475,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x120\n" +
 	"\x14missed_cutover_epoch\x18\n" +
 	" \x01(\x06R\x12missedCutoverEpoch\x128\n" +
-	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\"\xa8\x01\n" +
+	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\x12\x19\n" +
+	"\bled_term\x18d \x01(\x04R\aledTerm\"\xa8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +

@@ -383,6 +383,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.RecoveredThroughIndex = m.RecoveredThroughIndex
 	r.MissedCutoverEpoch = m.MissedCutoverEpoch
 	r.Damage = m.Damage
+	r.LedTerm = m.LedTerm
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -1023,6 +1024,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		return false
 	}
 	if this.Damage != that.Damage {
+		return false
+	}
+	if this.LedTerm != that.LedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2004,6 +2008,13 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedTerm))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Damage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Damage))
 		i--
@@ -2703,6 +2714,9 @@ func (m *Catalog) SizeVT() (n int) {
 	}
 	if m.Damage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Damage))
+	}
+	if m.LedTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4868,6 +4882,25 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Damage |= Catalog_Damage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
+			}
+			m.LedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7473,6 +7506,25 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Damage |= Catalog_Damage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
+			}
+			m.LedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,6 +34,9 @@ func (l *lane) serveConnection(c *connection) {
 	count := &l.transport.counters[l.kind].connections
 	count.Add(1)
 	defer count.Add(-1)
+	if l.kind == controlLane {
+		l.transport.handler.NotifyPeerConnected(l.peer.id)
+	}
 	if c.receive(); c != l.getConnection() {
 		l.removeConnection(c)
 		// The peer is up, but nothing else would end the forwards that were on c.

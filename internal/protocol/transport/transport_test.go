@@ -42,6 +42,8 @@ type testNode struct {
 	downCount atomic.Int64
 	lossCount atomic.Int64
 
+	connectionCount atomic.Int64
+
 	diskVersion ids.ClusterVersion
 }
 
@@ -82,6 +84,8 @@ func (n *testNode) Receive(_ ids.NodeID, messages []*peerpb.Message) {
 		n.onReceive(message)
 	}
 }
+
+func (n *testNode) NotifyPeerConnected(ids.NodeID) { n.connectionCount.Add(1) }
 
 func (n *testNode) NotifyPeerDown(ids.NodeID)                  { n.downCount.Add(1) }
 func (n *testNode) NotifyRequestsLost(ids.NodeID)              { n.lossCount.Add(1) }
@@ -476,4 +480,14 @@ func TestHandshakeRefusesReleaseBelowDiskVersion(t *testing.T) {
 	second.LearnAddress(1, first.address)
 	_, err = second.getPeer(1).lanes[0].dial(time.Minute)
 	require.ErrorContains(t, err, "the release of node 1 knows cluster version")
+}
+
+func TestControlConnectionIsReportedBeforeItsMessages(t *testing.T) {
+	first, second := startPair(t, nil)
+	require.True(t, first.Send(2, &peerpb.Message{Directory: []byte("bulk")}))
+	second.receiveMessage(t)
+	require.Zero(t, second.connectionCount.Load())
+	require.True(t, first.Send(2, newAppend(nil)))
+	second.receiveMessage(t)
+	require.EqualValues(t, 1, second.connectionCount.Load())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/recovery"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
@@ -31,9 +32,9 @@ type group struct {
 	// enqueuedIndex is that of the last entry that the applier was given.
 	enqueuedIndex ids.Index
 
-	// firstProposal is the first entry that this process proposed in the last term in which it proposed any.
-	firstProposal     ids.EntryID
-	discardsProposals bool
+	matcher recovery.LogMatcher
+	// discardedTerm, if not zero, means that the replica is closing to delete its uncommitted entries from that term on.
+	discardedTerm ids.Term
 
 	pendingSyncCount int
 	refusal          appendRefusal
@@ -45,6 +46,7 @@ func newGroup(r *Replica, isAppointed bool) *group {
 	g := &group{replica: r, log: r.shared.Log.Group(r.shardID), nodes: make(map[ids.ReplicaID]ids.NodeID)}
 	g.lastIndex = g.log.LastEntry().Index
 	g.initialLastIndex = g.lastIndex
+	g.matcher = recovery.LogMatcher{Log: g.log, LedTerm: ids.Term(r.shared.Catalog.Get(r.shardID).LedTerm)}
 	g.raft = raftgroup.New(raftgroup.Options{
 		ID: r.id, Log: raftLog{g.log, r}, Applied: r.applied.describeForRaft(), Logger: r.logger, IsAppointed: isAppointed,
 	})
@@ -77,9 +79,12 @@ func (g *group) processReady() {
 	for g.raft.HasOutput() {
 		output := g.raft.TakeOutput()
 		g.setStatus(output.Status)
+		if g.isLeader() && g.matcher.LedTerm != g.term {
+			g.recordLedTerm()
+		}
 		for _, message := range output.Messages {
 			if g.isNeeded(message) {
-				g.sendRaft(message)
+				g.sendRaft(message, output.Append.Entries...)
 			}
 		}
 		for _, target := range output.SnapshotTargets {
@@ -137,7 +142,7 @@ func (g *group) notifySynced() {
 	})
 }
 
-func (g *group) sendRaft(message *raftpb.Message) {
+func (g *group) sendRaft(message *raftpb.Message, unlogged ...*raftpb.Entry) {
 	r := g.replica
 	envelope := raftgroup.EncodeMessage(message)
 	envelope.Applied = uint64(r.applied.Entry.Index)
@@ -155,11 +160,14 @@ func (g *group) sendRaft(message *raftpb.Message) {
 	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.leader != nil && r.leader.heartbeats.isSuspended
 	// A full queue is not reported to Raft, which would reopen the follower's window
 	// and keep the queue full of copies. The follower rejects the gap instead.
-	g.send(ids.ReplicaID(message.GetTo()), &peerpb.ReplicaMessage{Raft: envelope})
+	g.send(ids.ReplicaID(message.GetTo()), &peerpb.ReplicaMessage{Raft: envelope}, unlogged...)
 }
 
-// send addresses message, which may be lost.
-func (g *group) send(to ids.ReplicaID, message *peerpb.ReplicaMessage) {
+// send addresses message, which may be lost. unlogged are the entries that the log is about to get.
+func (g *group) send(to ids.ReplicaID, message *peerpb.ReplicaMessage, unlogged ...*raftpb.Entry) {
+	if !message.IsConflict {
+		message.EntryChecksum = g.matcher.DescribeEntry(message, unlogged)
+	}
 	message.ShardId, message.FromReplicaId, message.ToReplicaId = uint64(g.replica.shardID), uint64(g.replica.id), uint64(to)
 	if node := g.findNode(to); node != 0 {
 		g.replica.shared.Host.Send(node, message, listRelayedMembers(g.replica.applied.Shard, message)...)
@@ -172,9 +180,6 @@ func (g *group) propose(data []byte, change *raftpb.ConfChangeV2) (ids.Index, er
 		return 0, fmt.Errorf("propose entry %d: %w", g.lastIndex+1, err)
 	}
 	g.lastIndex++
-	if g.firstProposal.Term != g.term {
-		g.firstProposal = ids.EntryID{Term: g.term, Index: g.lastIndex}
-	}
 	g.replica.shared.Counters.Proposals.Add(1)
 	return g.lastIndex, nil
 }

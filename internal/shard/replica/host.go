@@ -62,6 +62,8 @@ type Host interface {
 	// ListOtherNodes returns the cluster's other nodes of which the node has any
 	// sign, on its disk or outside it, and the join addresses that have not answered.
 	ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string)
+	// ReportRestore makes every replica recover, because peer has proved that the node was restored.
+	ReportRestore(peer ids.NodeID)
 	// IsAwaitingContact reports whether the node started too recently for every running member to have reached it.
 	IsAwaitingContact() bool
 	GetResourceSignals() signals.Resources

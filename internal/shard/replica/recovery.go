@@ -66,7 +66,6 @@ func (r *Replica) RestartRecovery(done func()) {
 		r.returnToFollower()
 		r.recovery.restart()
 		r.processBatch()
-		r.group.stopIfProposalsRemain()
 	})
 	r.queue.Post(done)
 }

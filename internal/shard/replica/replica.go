@@ -177,6 +177,7 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		sender := ids.ReplicaID(message.FromReplicaId)
 		r.group.nodes[sender] = from
 		switch {
+		case !r.checkLogsMatch(from, message):
 		case message.Raft != nil:
 			r.receiveRaft(sender, message.Raft)
 			r.sendCommitHint(sender, message.Raft)
@@ -356,7 +357,7 @@ func (r *Replica) Close(discard bool, done func()) {
 			r.leader.close()
 			r.leader = nil
 		}
-		r.group.discardProposals()
+		r.group.discardEntries()
 		r.seeder.cancelTransfers()
 		r.applier.close(discard, done)
 	})

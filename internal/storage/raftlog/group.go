@@ -55,6 +55,10 @@ type Group struct {
 	slots       []slot
 	sequence    uint64 // of the last mutation
 	endBytes    int64  // running total of entry sizes, from an arbitrary origin
+
+	// droppedChecksum is that of droppedEntry, the last one that a truncation has dropped in this process or its replay.
+	droppedEntry    ids.EntryID
+	droppedChecksum uint32
 }
 
 // HardState returns the last appended hard state.
@@ -243,6 +247,7 @@ func (g *Group) dropSuffix(low ids.Index) {
 }
 
 func (g *Group) truncateThrough(last ids.EntryID) {
+	g.retainChecksum(last)
 	if last.Index >= g.lastIndex() {
 		g.dropEntries(last)
 		return

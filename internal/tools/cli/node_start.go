@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/daemon"
 	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/platform/heap"
+	"github.com/finchline/splitkv/internal/platform/vmclock"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -92,10 +93,11 @@ leaderships, finishes its requests and exits.`,
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", outputText, "text or json")
 	flags.StringVar(&config.SeedDirectory, "seed-dir", "", "table files with which a founder's user shard starts")
+	flags.StringVar(&config.VMClockPath, "vmclock", vmclock.DevicePath, "file with the virtual machine's generation counter")
 	flags.BoolVar(&injectsFaults, "fault-injection", false, "read network faults from standard input")
 	flags.BoolVar(&hasEagerRelays, "eager-relays", false, "advise relays under any load")
 	flags.UintVar(&packetRate, "packet-rate", 0, "cap on the frames sent per second, to model a machine's limit of packets")
-	for _, name := range []string{"seed-dir", "fault-injection", "eager-relays", "packet-rate"} {
+	for _, name := range []string{"seed-dir", "vmclock", "fault-injection", "eager-relays", "packet-rate"} {
 		flags.Lookup(name).Hidden = true
 	}
 	requireFlags(command, "data-dir")

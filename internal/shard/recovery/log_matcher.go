@@ -1,0 +1,124 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+// Log is the part of a raftlog.Group that a LogMatcher reads.
+type Log interface {
+	LastEntry() ids.EntryID
+	Term(index uint64) (uint64, error)
+	GetEntryChecksum(ids.EntryID) (uint32, error)
+}
+
+// LogMatcher checks Raft's premise that a term and an index identify one entry.
+//
+// A leader whose machine was restored with its memory breaks it: it proposes new entries in place of
+// forgotten ones. So each message from which its receiver could infer that two logs match carries the
+// checksum of an entry. See journal/bug-limit-3-resumed-leader.md.
+type LogMatcher struct {
+	Log Log
+	// LedTerm is the last term in which the replica led, in any process.
+	LedTerm ids.Term
+}
+
+// Action is what a replica does with a message.
+type Action int
+
+const (
+	// AcceptMessage means that the message shows no difference between the logs.
+	AcceptMessage Action = iota
+	// ReportConflict drops the message, and tells its sender the local checksum.
+	ReportConflict
+	// DropMessage is ReportConflict for a message that is itself such a report.
+	DropMessage
+	// DiscardEntries deletes the uncommitted entries of the conflict's term. The replica then recovers like an old disk.
+	DiscardEntries
+	// RecoverNode is DiscardEntries with proof that the local node was restored, so all its replicas recover.
+	RecoverNode
+)
+
+// DescribeEntry returns the checksum that message must carry, or nil. unlogged are the entries that the log is about to get.
+func (m *LogMatcher) DescribeEntry(message *peerpb.ReplicaMessage, unlogged []*raftpb.Entry) *peerpb.EntryChecksum {
+	switch raftpb.MessageType(message.Raft.GetType()) {
+	case raftpb.MsgApp:
+		previous := ids.EntryID{Term: ids.Term(message.Raft.LogTerm), Index: ids.Index(message.Raft.Index)}
+		for _, entry := range unlogged {
+			if ids.Index(entry.GetIndex()) == previous.Index && ids.Term(entry.GetTerm()) == previous.Term {
+				return newEntryChecksum(entry.GetTerm(), entry.GetIndex(), entry.Data)
+			}
+		}
+		return m.readChecksum(previous)
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return m.readChecksum(m.Log.LastEntry())
+	}
+	if message.RecoveryQuery != nil || message.RecoveryReply != nil {
+		return m.readChecksum(m.Log.LastEntry())
+	}
+	return nil
+}
+
+func newEntryChecksum(term, index uint64, data []byte) *peerpb.EntryChecksum {
+	return &peerpb.EntryChecksum{Term: term, Index: index, Checksum: raftlog.ComputeEntryChecksum(data)}
+}
+
+// readChecksum returns nil if the log does not have the entry id.
+func (m *LogMatcher) readChecksum(id ids.EntryID) *peerpb.EntryChecksum {
+	checksum, err := m.Log.GetEntryChecksum(id)
+	if errors.Is(err, raft.ErrUnavailable) {
+		return nil
+	}
+	return &peerpb.EntryChecksum{Term: uint64(id.Term), Index: uint64(id.Index), Checksum: checksum, IsTruncated: err != nil}
+}
+
+// CheckMessage compares the last entry that message and the log both identify, and returns
+// the log's checksum of it. commit is the replica's commit index.
+func (m *LogMatcher) CheckMessage(message *peerpb.ReplicaMessage, commit ids.Index) (Action, *peerpb.EntryChecksum) {
+	remote := message.EntryChecksum
+	for _, entry := range slices.Backward(message.Raft.GetEntries()) {
+		if term, err := m.Log.Term(entry.Index); err == nil && term == entry.Term {
+			remote = newEntryChecksum(entry.Term, entry.Index, entry.Data)
+			break
+		}
+	}
+	if remote == nil {
+		return AcceptMessage, nil
+	}
+	local := m.readChecksum(ids.EntryID{Term: ids.Term(remote.Term), Index: ids.Index(remote.Index)})
+	isUncommitted, isProposer := ids.Index(remote.Index) > commit, ids.Term(remote.Term) == m.LedTerm
+	switch {
+	case local == nil || local.IsTruncated || local.EqualVT(remote):
+		return AcceptMessage, local
+	case remote.IsTruncated && isUncommitted && isProposer && len(message.Raft.GetEntries()) > 0 && message.Raft.Commit > remote.Index:
+		// Nothing confirms the proposal. A quorum of others holds it, because the next entry has committed without this replica.
+		return DiscardEntries, local
+	case remote.IsTruncated:
+		return AcceptMessage, local
+	case isUncommitted && isProposer:
+		return RecoverNode, local
+	case isUncommitted && raftpb.MessageType(message.Raft.GetType()) == raftpb.MsgApp && message.Raft.Term > uint64(m.Log.LastEntry().Term):
+		return DiscardEntries, local // The leader of a later term has every committed entry.
+	case message.IsConflict:
+		return DropMessage, local
+	}
+	return ReportConflict, local
+}
+
+// FindLastRetainedEntry returns the last entry that is at most at index commit, or precedes discardedTerm.
+func (m *LogMatcher) FindLastRetainedEntry(discardedTerm ids.Term, commit ids.Index) ids.EntryID {
+	entry := m.Log.LastEntry()
+	for entry.Index > commit && entry.Term >= discardedTerm {
+		entry.Index--
+		term, _ := m.Log.Term(uint64(entry.Index)) // Only committed entries are truncated.
+		entry.Term = ids.Term(term)
+	}
+	return entry
+}
