@@ -62,7 +62,7 @@ func TestImportAndExport(t *testing.T) {
 
 	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 	harness.RunOn(t, source, "import", writeFile(t, input+"{\n"), "--checkpoint",
-		checkpoint).RequireFailure(t, exitUsage, "line 30002: invalid JSON")
+		checkpoint).RequireFailure(t, exitUsage, "line 30002: expected a whole JSON object")
 	resumed := harness.RunOn(t, source, "import", writeFile(t, input+lastLine), "--checkpoint", checkpoint, "-o", "json")
 	require.Equal(t, 30_002.0, decodeObject(t, resumed.RequireSuccess(t))["record_count"])
 

@@ -2260,6 +2260,7 @@ type LoadMarkRequest struct {
 	// 1 to 64 bytes, unique in that partition.
 	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The last three actions have no effect unless this is the mark's generation.
+	// Until that is known, it is the generation of the mark's parent, or zero.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The version of the last response for this mark. An advance has no effect
 	// if the shard may have handled a probe since; see LoadSession.

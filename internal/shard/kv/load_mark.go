@@ -28,11 +28,12 @@ func newMarkRow(mark *pb.LoadMarkRequest) *idempotencyRow {
 
 // evaluateMarkedLoad writes the records and their mark in one entry, or neither.
 func (e *Evaluator) evaluateMarkedLoad(write *Write, response *pb.Response) error {
-	if !e.clusterVersion.Allows(ids.FeatureSortedImport) {
+	load, row := write.request.Load, write.idempotency
+	// A generation proves that another leader has allowed marks, even if this one has yet to learn the version.
+	if load.Mark.Generation == 0 && !e.clusterVersion.Allows(ids.FeatureSortedImport) {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, marksNotAllowed
 		return nil
 	}
-	load, row := write.request.Load, write.idempotency
 	stored, err := decodeLoadRow(e.idempotency.get(row.hashedKey, &row.stored))
 	if err != nil {
 		return err

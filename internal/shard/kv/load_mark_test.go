@@ -41,6 +41,8 @@ func TestMarkNeedsItsClusterVersion(t *testing.T) {
 	s := newTestShard(t)
 	s.evaluator.SetClusterVersion(ids.ClusterVersion2)
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, s.executeLoad(newMarkedLoad(pb.LoadMarkRequest_ACTION_CREATE, nil)).Outcome)
+	parent := &pb.Response{Mark: &pb.LoadMark{Generation: 7}}
+	require.NotZero(t, s.executeLoad(newMarkedLoad(pb.LoadMarkRequest_ACTION_CREATE, parent)).Mark.Generation)
 }
 
 func TestMarkHandlesNoKeyTwice(t *testing.T) {

@@ -158,3 +158,12 @@ func FuzzDecodeManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestBackupAcceptsRootOfNewVolume(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
+	_, err := Create(t.Context(), newFakeCluster(), directory, CreateOptions{}, new(Progress))
+	require.NoError(t, err)
+	_, err = Verify(t.Context(), directory, new(Progress))
+	require.NoError(t, err)
+}

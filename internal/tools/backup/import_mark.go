@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -32,8 +33,8 @@ var errImportFinished = errors.New("another run has finished the import")
 
 // markName identifies a mark. Its generation is zero until the mark has been created or found.
 type markName struct {
-	start, id  []byte
-	generation uint64
+	start, id                    []byte
+	generation, parentGeneration uint64
 }
 
 // loadMark is one goroutine's view of a mark.
@@ -102,7 +103,7 @@ func (m *loadMark) isStarted() bool { return len(m.state.LastKey) > 0 || m.isDiv
 // getChildName includes the generation in the ID, so that no two imports of one input share a mark.
 func (m *loadMark) getChildName(index int) markName {
 	id := sha256.Sum256(fmt.Appendf(nil, "%x %d %d", m.id, m.generation, index))
-	return markName{start: m.state.ChildStarts[index], id: id[:markIDBytes]}
+	return markName{start: m.state.ChildStarts[index], id: id[:markIDBytes], parentGeneration: m.generation}
 }
 
 // loadRecords and divideRange take keys from the first after the mark's last key on.
@@ -130,9 +131,9 @@ func (m *loadMark) sendAction(ctx context.Context, action pb.LoadMarkRequest_Act
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		load := &pb.LoadRequest{
-			Mark: &pb.LoadMarkRequest{Action: action, Start: m.start, Id: m.id, Generation: m.generation, ShardVersion: m.shardVersion},
-		}
+		load := &pb.LoadRequest{Mark: &pb.LoadMarkRequest{
+			Action: action, Start: m.start, Id: m.id, Generation: cmp.Or(m.generation, m.parentGeneration), ShardVersion: m.shardVersion,
+		}}
 		if addOperands != nil {
 			addOperands(load)
 		}

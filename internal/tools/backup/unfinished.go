@@ -103,12 +103,13 @@ func (b *unfinishedBackup) close() {
 	b.lock.Close()
 }
 
-// checkEmptyDirectory accepts the files of a backup that was killed before it had saved any progress.
+// checkEmptyDirectory accepts the files of a backup that was killed before it had saved any progress,
+// and the directory that mkfs leaves in the root of a new volume.
 func checkEmptyDirectory(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if name := entry.Name(); name != lockFileName && name != progressFileName+temporarySuffix {
-			return fmt.Errorf("backup directory %s is not empty: %w", directory, os.ErrExist)
+		if name := entry.Name(); name != lockFileName && name != progressFileName+temporarySuffix && name != "lost+found" {
+			return fmt.Errorf("backup directory %s is not empty, as it holds %q: %w", directory, name, os.ErrExist)
 		}
 	}
 	return err

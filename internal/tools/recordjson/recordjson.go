@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -33,6 +34,7 @@ type Record struct {
 }
 
 // Time is a time in RFC 3339, which also allows a space for the "T", and lower case.
+// The offset may lack its colon or its minutes, as strftime and PostgreSQL write it.
 type Time time.Time
 
 // MarshalText implements encoding.TextMarshaler.
@@ -40,7 +42,14 @@ func (t Time) MarshalText() ([]byte, error) { return time.Time(t).MarshalText() 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *Time) UnmarshalText(text []byte) error {
-	return (*time.Time)(t).UnmarshalText(bytes.Replace(bytes.ToUpper(text), []byte(" "), []byte("T"), 1))
+	text = bytes.Replace(bytes.ToUpper(text), []byte(" "), []byte("T"), 1)
+	switch signIndex := bytes.LastIndexAny(text, "+-"); len(text) - signIndex {
+	case len("+07"):
+		text = append(text, ":00"...)
+	case len("+0700"):
+		text = slices.Insert(text, len(text)-len("00"), ':')
+	}
+	return (*time.Time)(t).UnmarshalText(text)
 }
 
 // Pair holds a key and a value, each in one of its two forms.
