@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
@@ -59,7 +58,7 @@ func (c *Client) updateWriteID(call *call, inDoubt bool, now time.Duration) {
 	id := &call.writeID
 	if call.window == nil {
 		c.assignSequence(call)
-		id.SentMicros, id.ClockId = int64(c.wallEpoch.Add(now)), uint32(bootid.GetClockID())
+		id.SentMicros = int64(c.wallEpoch.Add(now))
 	}
 	c.assignWriteDeadline(call)
 	id.DeadlineMicros, id.Watermark, id.InDoubt = int64(call.writeDeadline), call.window.GetWatermark(), inDoubt

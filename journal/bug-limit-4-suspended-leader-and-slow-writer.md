@@ -1,4 +1,4 @@
-# LIMIT-4: a suspended leader and a slow writer end a TTL early (open on slow links)
+# LIMIT-4: a suspended leader and a slow writer end a TTL early
 
 **Found by** the model that listed the known bugs, in docs/guarantees.md and [log-time.md](log-time.md#a-writer-that-was-frozen-with-the-leader). On real processes, `clocks/suspended-leader-slow-writer.sh` suspends the leader for 0.45 s with its clocks, beside a Go client that is 0.5 s slow. A second cart had the seat 2.80 to 2.86 s into a hold of 3 s, in 3 of 3 runs. With a correct client, it did not.
 
@@ -14,7 +14,7 @@ Unchanged fault tests then needed more:
 | A leader suspected itself sooner, and capped its entries | The health monitor takes medians of five round trips, and rounds displaced the carried pings | Confirmations are not sampled, and postpone no other ping |
 | `TestBusyShardCutsOverDespiteSlowReplication` took up to 3.8 s, against a limit of 2 s | Shared rounds released bursts; writes waited for the round and then for that cap; retries waited for a second round | A round for each 256 KiB; the cap spares earlier writes; a retry with a stored result skips the gate |
 
-**What stays open.** With those changes, that test's variant with 300 ms between all nodes still took 1.8 to 2.3 s over 8 seeds: a forwarded write now needs 1.2 s, and its first attempt times out at 1 s. So the writer's clock still counts if a split is running or ended under 2 s ago, and round trips to a majority exceed 0.2 s. A threshold of 50 ms widened this exception, and still did not keep [the pause with one fault](bug-limit-5-pause-beside-slow-replica.md) on links of 100 ms within 2 s. `TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks` ends a hold 240 ms early there.
+**What stayed open in 7502f6a.** With those changes, that test's variant with 300 ms between all nodes still took 1.8 to 2.3 s over 8 seeds: a forwarded write now needs 1.2 s, and its first attempt times out at 1 s. So the writer's clock still counts if a split is running or ended under 2 s ago, and round trips to a majority exceed 0.2 s. A threshold of 50 ms widened this exception, and still did not keep [the pause with one fault](bug-limit-5-pause-beside-slow-replica.md) on links of 100 ms within 2 s. `TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks` ends a hold 240 ms early there.
 
 | Attempt to close it | Result |
 |---|---|
@@ -34,3 +34,21 @@ The writer's clock also counts if the two prompt voters contradict each other, a
 - On 300 ms links at 25 MiB/s, the cutover test passes at its own seed, but exceeded 2 s in 4 of 32 runs with 16 seeds, by up to 0.14 s, and cut over late in one more. Before, it took at most 1.92 s.
 - Under `TestPacketLimitCausesNoCollapse`'s light load, 83 to 97 writes/s met their timeout over 6 seeds, against 86 to 94 before. So while pings queue for 5 ms or more, a confirmation first asks only the fastest majority, and [all voters in a new round](bug-loss-46-deferred-ping-extends-holds.md) if the result is wide or late. The worst of 32 seeds then served 97% of that load, instead of 87% (`TestConfirmationOnQueueingNetworkPingsOnlyAMajority`). If the chosen follower fails, writes wait about 0.1 s and two queueing delays longer.
 - With one fault on links of 100 ms, the cutover's pause exceeded 2 s on 7 of 12 seeds, and on 2 of 16 with the gate disabled.
+
+## Closing both exceptions
+
+A writer's clock now confirms nothing, and clock IDs are gone. `TestWriterClockNeverConfirmsTime` holds both known bugs' cases. Two other tests then failed.
+
+**The cutover on links of 300 ms.** The guess above, that the attempt's timeout was the cause, was only a part. A trace of the slowest write showed three wasted round trips. Each row adds to the one before; the count is seeds of 16 that fail `TestBusyShardCutsOverDespiteSlowReplication`.
+
+| Change | Failed | Seed 1, s |
+|---|---|---|
+| No attempt times out at 1 s while its node answers pings | 10 | 2.34 (2.04 without it) |
+| A child's first route names its appointed leader. The gateway used to search, and began with the parent's leader | 5 | 2.04 |
+| A child's writes get their round at once for 1 s | 3 | 2.02 |
+| A round asks all voters once queueing exceeds 200 ms. A majority's result was then always wide, so each round ran twice | 0 | under 2 |
+| All but the first | 11 | 2.23 |
+
+**A fast clock beside a voter that is 4 s away.** The leader's readings equal those after a suspension of 4 s, and it may hold a write for only 3 s. So no rule can keep both "never early" and "at most 1 s late" there, and the manual promises the second only if the correct clocks answer within 0.5 s. Those two of the test's 16 variants now require expiry within 1 s of the fast clock's time. Delaying the acknowledgement would have passed the old assertion, and ended the hold at the same moment.
+
+`sent_micros` stays, as a hint that is safe for any value: it only makes a write wait for the slow voter. Without it, one test requires that wait and another forbids it, on the same readings.

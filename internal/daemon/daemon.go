@@ -28,7 +28,6 @@ import (
 	"github.com/finchline/splitkv/internal/frontend/monitor"
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -144,7 +143,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			clusterID, _ := d.node.Identity()
 			return prober.Probe(clusterID, address)
 		},
-		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone, ClockID: bootid.GetClockID(),
+		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetResourceSignals: func() signals.Resources {
 			resources := usage.getCPUSignals()
 			fs.SetRunQueueDelay(resources.RunQueueDelay)

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
@@ -48,7 +49,7 @@ func setState(batch *catalog.Batch, shard ids.ShardID, state statepb.Catalog_Sta
 }
 
 // CreateChildren implements replica.LifeCycle.
-func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cutover ids.EntryID, durable func()) []bool {
+func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, commit *statepb.SplitCommit, cutover ids.EntryID, durable func()) []bool {
 	needed := make([]bool, len(children))
 	s.mu.Lock()
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(durable) }, func(batch *catalog.Batch) {
@@ -75,8 +76,10 @@ func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cu
 		}
 	})
 	s.mu.Unlock()
-	for _, child := range children {
-		s.node.routes.Update(&pb.Route{Shard: child})
+	for index, child := range children {
+		// Requests follow the commit to the appointed leader. A search for it would cost a round trip.
+		leader := child.FindReplica(reshard.GetFirstLeader(commit, index))
+		s.node.routes.Update(&pb.Route{Shard: child, LeaderNodeId: leader.GetNodeId()})
 	}
 	return needed
 }

@@ -73,7 +73,6 @@ type Options struct {
 	ProbeJoinAddress func(address string) (member *pb.Node, hasAnswered bool)
 
 	Address, Machine, Zone string
-	ClockID                ids.ClockID
 	// GetResourceSignals supplies the signals of the CPU and of the disk's bandwidth. The node adds the rest.
 	GetResourceSignals func() signals.Resources
 	// SetDiskUrgency, if set, is the SetUrgency of the diskio.Scheduler in FS.

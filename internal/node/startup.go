@@ -94,7 +94,7 @@ func (n *Node) Start() (err error) {
 	shared.Engine.SetDamagedLinkHook(n.replicas.verifyLinks)
 	shared.Health = leadership.NewMonitor(shared.NodeID)
 	shared.Peers = peers.NewTracker(peers.Options{
-		ClockID: options.ClockID, GetHealth: shared.Health.GetSample,
+		GetHealth: shared.Health.GetSample,
 		OnRoundTrip: func(node ids.NodeID, roundTrip time.Duration, sample *peerpb.HealthSample) {
 			shared.Health.ObserveRoundTrip(node, roundTrip, sample, options.Runtime.Elapsed())
 		},

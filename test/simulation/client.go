@@ -62,14 +62,11 @@ type Client struct {
 // NewClient returns a client with an identity of its own.
 func (c *Cluster) NewClient() *Client { return &Client{cluster: c, id: c.Rand().Uint64() | 1} }
 
-// clientClockID is that of no Machine.
-const clientClockID = 1
-
 // NewWriteID returns the identity of the client's next write.
 func (client *Client) NewWriteID(timeout time.Duration) *pb.WriteID {
 	return &pb.WriteID{
 		ClientLow: client.id, Sequence: client.window.BeginWrite(), Watermark: client.window.GetWatermark(),
-		DeadlineMicros: int64(client.cluster.Now().Add(timeout)), ClockId: clientClockID,
+		DeadlineMicros: int64(client.cluster.Now().Add(timeout)),
 	}
 }
 
@@ -95,9 +92,9 @@ type call struct {
 	selection         nodeselect.Call
 	timeout, deadline time.Duration
 	// attemptNumber changes when an attempt begins or ends.
-	attemptNumber int
-	next          *Machine           // the target of the next attempt; nil means any
-	done          func(*pb.Response) // nil once finished
+	attemptNumber, lostAttemptNumber int
+	next                             *Machine           // the target of the next attempt; nil means any
+	done                             func(*pb.Response) // nil once finished
 }
 
 func (client *Client) retry(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
@@ -135,17 +132,25 @@ func (k *call) sendToAnyMachine() {
 		c.After(10*time.Millisecond, k.sendAttempt)
 		return
 	}
+	receiver := target.running
 	k.transmit(target, func(response *pb.Response, isCurrent bool) {
 		if isCurrent {
 			k.endAttempt(response)
 		}
 	})
-	attemptNumber := k.attemptNumber
-	c.After(k.state.GetAttemptTimeout(firstAttemptTimeout), func() {
+	attemptNumber, timeout := k.attemptNumber, k.state.GetAttemptTimeout(firstAttemptTimeout)
+	abandon := func() {
 		if k.attemptNumber == attemptNumber {
 			k.endAttempt(retry.NewLostResponse("attempt timeout"))
 		}
+	}
+	c.After(timeout, func() {
+		// A lost response stands for a broken connection.
+		if answersPings := receiver != nil && !receiver.isDead && !receiver.process.IsPaused(); !answersPings || k.lostAttemptNumber == attemptNumber {
+			abandon()
+		}
 	})
+	c.After(nodeselect.LiveTimeoutFactor*timeout, abandon)
 }
 
 // transmit begins an attempt. receive gets its response, unless that is lost.
@@ -181,6 +186,7 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 			}
 			switch {
 			case c.drawChance(c.Network.LossRate):
+				k.lostAttemptNumber = max(k.lostAttemptNumber, attemptNumber)
 			case k.client.GetResponseDelay == nil:
 				deliver()
 			default:

@@ -134,7 +134,6 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name, MaxClusterVersion: m.MaxClusterVersion,
 		Logger:             c.newLogger().With("machine", m.Name),
 		GetResourceSignals: m.sampleResources,
-		ClockID:            m.getClockID(),
 	}
 	options.Storage.Deterministic = true
 	options.Storage.TableBytes = 8 << 10

@@ -3,7 +3,6 @@ package simulation
 import (
 	"cmp"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"syscall"
 	"time"
@@ -241,8 +240,6 @@ func (m *Machine) Freeze() (resume func()) {
 		process.Resume()
 	}
 }
-
-func (m *Machine) getClockID() ids.ClockID { return ids.ClockID(crc32.ChecksumIEEE([]byte(m.Name))) }
 
 // SetClockOffset makes the wall clock jump to offset from the true time.
 func (m *Machine) SetClockOffset(offset time.Duration) {

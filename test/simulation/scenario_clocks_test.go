@@ -48,17 +48,14 @@ func TestFrozenLeaderWithRecentBoundsDoesNotShortenTTL(t *testing.T) {
 
 // The writer's clock agrees with the leader's bounds, because both have missed the same time.
 func TestWriterFrozenWithLeaderDoesNotShortenTTL(t *testing.T) {
-	runScenarios(t, map[string]bool{"clock ID": true, "no clock ID": false}, func(s *scenario, hasClockID bool) {
+	runScenario(t, func(s *scenario) {
 		const ttl, freezeDuration = 5 * time.Second, 500 * time.Millisecond
 		s.executeThrough(s.leader, newPutIfAbsent(leftKey+"hold", "held", ttl))
 		resume := s.leader.Freeze()
 		s.RunFor(freezeDuration)
 		resume()
 		start, hold := s.Elapsed(), s.begin(newPutIfAbsent(seatKey, "held", ttl))
-		id := hold.Request.Txn.WriteId
-		if id.SentMicros, id.ClockId = int64(s.Now().Add(-freezeDuration)), 0; hasClockID {
-			id.ClockId = uint32(s.leader.getClockID())
-		}
+		hold.Request.Txn.WriteId.SentMicros = int64(s.Now().Add(-freezeDuration))
 		s.leader.Send(hold.Request, hold.Finish)
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
 		s.leader.SetClockOffset(0)

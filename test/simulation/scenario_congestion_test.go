@@ -50,7 +50,10 @@ func (f clockAndLinkFault) start(s *scenario) {
 }
 
 // requireTimelyExpiry holds key, and reads it just before and after the promised period of its expiry.
-func (s *scenario) requireTimelyExpiry(key string) {
+func (s *scenario) requireTimelyExpiry(key string) { s.requireExpiry(key, 0) }
+
+// requireExpiry is requireTimelyExpiry for a TTL that may count from clockError after the write's start.
+func (s *scenario) requireExpiry(key string, clockError time.Duration) {
 	const ttl = time.Second
 	start := s.Elapsed()
 	s.executeThrough(s.leader, newPutIfAbsent(key, "held", ttl))
@@ -59,15 +62,21 @@ func (s *scenario) requireTimelyExpiry(key string) {
 	if record := s.executeOnce(s.leader, NewGet(key)).Records[0]; s.Elapsed() < start+ttl {
 		s.NotZero(record.Version)
 	}
-	s.RunFor(end + ttl + maxExpiryDelay - s.Elapsed())
+	s.RunFor(max(end, start+clockError) + ttl + maxExpiryDelay - s.Elapsed())
 	s.Zero(s.executeOnce(s.leader, NewGet(key)).Records[0].Version)
 }
 
 func TestWrongClockAndCongestedVoterDoNotMoveExpiry(t *testing.T) {
 	runScenarios(t, listClockAndLinkFaults(), func(s *scenario, fault clockAndLinkFault) {
 		fault.start(s)
+		// Queued pings take longer than a node may hold a write. A fast clock then gives the
+		// leader the same readings as the suspension of lateVoterCase, so the later time must count.
+		var clockError time.Duration
+		if fault.toOther.QueuesPings {
+			clockError = fault.offset
+		}
 		for index := range 3 {
-			s.requireTimelyExpiry(fmt.Sprint(seatKey, index))
+			s.requireExpiry(fmt.Sprint(seatKey, index), clockError)
 		}
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestFrozenLeadersConditionalLoadMatchesNoExpiredRecord(t *testing.T) {
@@ -55,7 +53,7 @@ func (s *scenario) delayLeaderLinks() {
 	s.RunFor(5 * time.Second)
 }
 
-// writerClockCase is a state in which a writer's clock confirms the leader's time.
+// writerClockCase is a state in which the voters' clocks are slow to confirm the leader's time.
 type writerClockCase struct {
 	setUp          func(*scenario)
 	freezeDuration time.Duration
@@ -81,7 +79,7 @@ func (s *scenario) delayOtherVoter() {
 }
 
 // measureSlowWritersTTL freezes the leader, and returns how long a hold with ttl lasts whose writer's clock is as far behind.
-func (s *scenario) measureSlowWritersTTL(ttl, freezeDuration time.Duration, writerClockID ids.ClockID) time.Duration {
+func (s *scenario) measureSlowWritersTTL(ttl, freezeDuration time.Duration) time.Duration {
 	defer s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote)).Release()
 	s.executeThrough(s.leader, newPutIfAbsent(leftKey+"hold", "held", ttl))
 	// The write overtakes the messages that were in flight at the freeze.
@@ -92,7 +90,7 @@ func (s *scenario) measureSlowWritersTTL(ttl, freezeDuration time.Duration, writ
 	s.After(20*time.Millisecond, messages.Release)
 	start, hold := s.Now(), s.begin(newPutIfAbsent(seatKey, "held", ttl))
 	hold.Request.Txn.WriteId.SentMicros = int64(start.Add(-freezeDuration))
-	hold.Request.Txn.WriteId.ClockId = uint32(writerClockID)
+	hold.Request.Txn.WriteId.ClockId = 1 // as a client of 7502f6a on another machine
 	s.leader.Send(hold.Request, hold.Finish)
 	s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
 	s.leader.SetClockOffset(0)
@@ -107,44 +105,15 @@ func TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit(t *testing.T) {
 		} else {
 			s.delayLeaderLinks()
 		}
-		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute, splitOnSlowLinksCase.freezeDuration, clientClockID), time.Minute)
+		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute, splitOnSlowLinksCase.freezeDuration), time.Minute)
 	})
 }
 
-func TestClockThatMayBeLeadersOwnNeverConfirmsTime(t *testing.T) {
-	type variant struct {
-		writerClockCase
-		hasClockID bool
-	}
-	runScenarios(t, map[string]variant{
-		"split on slow links, clock ID":    {splitOnSlowLinksCase, true},
-		"split on slow links, no clock ID": {splitOnSlowLinksCase, false},
-		"late voter, clock ID":             {lateVoterCase, true},
-		"late voter, no clock ID":          {lateVoterCase, false},
-	}, func(s *scenario, v variant) {
-		var clockID ids.ClockID
-		if v.hasClockID {
-			clockID = s.leader.getClockID()
-		}
-		v.setUp(s)
-		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute, v.freezeDuration, clockID), time.Minute)
+func TestWriterClockNeverConfirmsTime(t *testing.T) {
+	runScenarios(t, map[string]writerClockCase{"split on slow links": splitOnSlowLinksCase, "late voter": lateVoterCase}, func(s *scenario, c writerClockCase) {
+		c.setUp(s)
+		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute, c.freezeDuration), time.Minute)
 	})
-}
-
-func TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks(t *testing.T) {
-	expectShortenedTTL(t, splitOnSlowLinksCase)
-}
-
-func TestKnownBugSlowWriterShortensTTLBesideLateVoter(t *testing.T) {
-	expectShortenedTTL(t, lateVoterCase)
-}
-
-func expectShortenedTTL(t *testing.T, c writerClockCase) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	c.setUp(s)
-	duration := s.measureSlowWritersTTL(time.Minute, c.freezeDuration, clientClockID)
-	knownbugs.ExpectFailure(t, "LIMIT-4", duration < time.Minute, "a hold of a minute lasted "+duration.String())
 }
 
 func TestRetryOfAppliedHoldWaitsForNoPing(t *testing.T) {

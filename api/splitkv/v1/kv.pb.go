@@ -1139,11 +1139,9 @@ type WriteID struct {
 	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Optional: the client's own wall clock when it sent the first attempt.
 	// If the voters' clocks contradict each other, it decides whether the write waits for
-	// a slow voter. During a split on slow links, it can save a round trip between the replicas.
+	// a slow voter. It never confirms the time, and no TTL counts from it.
 	SentMicros int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
-	// That saving also needs the ID of the client's clock, because one that is suspended
-	// together with the leader's proves nothing: the CRC-32 (IEEE) of the content of
-	// /proc/sys/kernel/random/boot_id.
+	// Ignored. Callers that were written for release 7502f6a may set it.
 	ClockId       uint32 `protobuf:"fixed32,8,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

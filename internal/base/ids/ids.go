@@ -19,8 +19,6 @@ type (
 	Term uint64
 	// Version identifies one state of a record. It never repeats for a key.
 	Version uint64
-	// ClockID identifies the clocks of one running kernel. Zero may stand for any.
-	ClockID uint32
 	// Timestamp is a wall-clock instant in microseconds since the Unix epoch.
 	Timestamp int64
 )

@@ -108,7 +108,7 @@ func (s *Selector) isCheapToRepeat(call *Call, now time.Duration) bool {
 // isWaitingForLink reports whether a backlog that drains within the timeout for a busy leader explains call's
 // wait, and a probe has found no faster path. A repeat would likely cross the same link, and prolong that backlog.
 func (s *Selector) isWaitingForLink(call *Call, now time.Duration) bool {
-	send, timeout := &call.Node.send, busyTimeoutFactor*s.options.AttemptTimeout
+	send, timeout := &call.Node.send, LiveTimeoutFactor*s.options.AttemptTimeout
 	return call.relayed == nil && send.isCongested && call.Node.link.probeCount > 0 && now-call.SentAt < 2*timeout &&
 		send.recentBytes >= minLinkProbeBytes && send.sample.BacklogBytes <= send.recentBytes*uint64(timeout/s.GetCheckInterval())
 }

@@ -26,8 +26,8 @@ const (
 	// the probe's shard until the relay serves that shard, and the others until it serves any.
 	// It outlasts the leader's own checks of its relays.
 	bypassDuration = 10 * time.Second
-	// An attempt may outlast its timeout by busyTimeoutFactor while its path serves others.
-	busyTimeoutFactor = 4
+	// LiveTimeoutFactor extends an attempt's timeout while its node answers pings.
+	LiveTimeoutFactor = 4
 	// A node that accepts a new connection soon after one fell silent is slow, not dead, and
 	// more dials would slow it further. So its timeout doubles, until silenceMemory has passed.
 	maxSilenceDoublings = 3
@@ -204,8 +204,8 @@ func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
 	if call.failedNode != nil && (!isPreferred || call.relayed != nil && isStalled && call.failureCount == 1) {
 		// The failed node may only have been forwarding to this one, which may be cut off.
 		timeout = s.options.AttemptTimeout / 2
-	} else if isPreferred && !isStalled {
-		timeout *= busyTimeoutFactor
+	} else if isPreferred && !isStalled || call.relayed == nil && !call.Node.send.isCongested {
+		timeout *= LiveTimeoutFactor
 	}
 	switch {
 	case (age >= s.options.AttemptTimeout || call.failedNode != nil || isStalled) && s.hasLeaderChanged(call) && !call.isOnRelay(),

@@ -129,7 +129,7 @@ func TestOnlyRepeatsThatWaitSpendBudget(t *testing.T) {
 		f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
 		for range callCount {
 			call := f.send("a")
-			if f.now += time.Second; f.CheckAttempt(call, time.Second, f.now) == Abandon {
+			if f.now += LiveTimeoutFactor * time.Second; f.CheckAttempt(call, time.Second, f.now) == Abandon {
 				repeatCount++
 				f.RecordRetry(call, true, f.now)
 				f.attempt(call)

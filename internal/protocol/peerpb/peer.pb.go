@@ -1459,8 +1459,6 @@ type Ping struct {
 	RequestNanos int64 `protobuf:"varint,11,opt,name=request_nanos,json=requestNanos,proto3" json:"request_nanos,omitempty"`
 	// That request must not wait for a message to carry its reply.
 	NeedsReply bool `protobuf:"varint,12,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
-	// In a reply: as in WriteID.
-	ClockId uint32 `protobuf:"fixed32,13,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	// In a reply that no other message carries: the bounds of the cluster's time, if the sender knows any.
 	EarliestClusterMicros int64 `protobuf:"varint,14,opt,name=earliest_cluster_micros,json=earliestClusterMicros,proto3" json:"earliest_cluster_micros,omitempty"`
 	LatestClusterMicros   int64 `protobuf:"varint,15,opt,name=latest_cluster_micros,json=latestClusterMicros,proto3" json:"latest_cluster_micros,omitempty"`
@@ -1584,13 +1582,6 @@ func (x *Ping) GetNeedsReply() bool {
 		return x.NeedsReply
 	}
 	return false
-}
-
-func (x *Ping) GetClockId() uint32 {
-	if x != nil {
-		return x.ClockId
-	}
-	return 0
 }
 
 func (x *Ping) GetEarliestClusterMicros() int64 {
@@ -3249,7 +3240,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
 	"\x0eREASON_RETIRED\x10\x02\x12\x16\n" +
-	"\x12REASON_NO_ANCESTOR\x10\x03\"\xa2\x05\n" +
+	"\x12REASON_NO_ANCESTOR\x10\x03\"\x8d\x05\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -3269,12 +3260,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x03R\theldNanos\x12#\n" +
 	"\rrequest_nanos\x18\v \x01(\x03R\frequestNanos\x12\x1f\n" +
 	"\vneeds_reply\x18\f \x01(\bR\n" +
-	"needsReply\x12\x19\n" +
-	"\bclock_id\x18\r \x01(\aR\aclockId\x126\n" +
+	"needsReply\x126\n" +
 	"\x17earliest_cluster_micros\x18\x0e \x01(\x03R\x15earliestClusterMicros\x122\n" +
 	"\x15latest_cluster_micros\x18\x0f \x01(\x03R\x13latestClusterMicros\x12*\n" +
 	"\x11is_disk_exhausted\x18\x10 \x01(\bR\x0fisDiskExhausted\x128\n" +
-	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValues\"\xf8\x01\n" +
+	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValuesJ\x04\b\r\x10\x0e\"\xf8\x01\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +

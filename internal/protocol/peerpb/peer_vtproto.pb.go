@@ -429,7 +429,6 @@ func (m *Ping) CloneVT() *Ping {
 	r.HeldNanos = m.HeldNanos
 	r.RequestNanos = m.RequestNanos
 	r.NeedsReply = m.NeedsReply
-	r.ClockId = m.ClockId
 	r.EarliestClusterMicros = m.EarliestClusterMicros
 	r.LatestClusterMicros = m.LatestClusterMicros
 	r.IsDiskExhausted = m.IsDiskExhausted
@@ -1597,9 +1596,6 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.NeedsReply != that.NeedsReply {
-		return false
-	}
-	if this.ClockId != that.ClockId {
 		return false
 	}
 	if this.EarliestClusterMicros != that.EarliestClusterMicros {
@@ -3768,12 +3764,6 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.ClockId != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ClockId))
-		i--
-		dAtA[i] = 0x6d
-	}
 	if m.NeedsReply {
 		i--
 		if m.NeedsReply {
@@ -5851,9 +5841,6 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.NeedsReply {
 		n += 2
-	}
-	if m.ClockId != 0 {
-		n += 5
 	}
 	if m.EarliestClusterMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestClusterMicros))
@@ -9645,16 +9632,6 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsReply = bool(v != 0)
-		case 13:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
-			}
-			m.ClockId = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarliestClusterMicros", wireType)
@@ -16190,16 +16167,6 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsReply = bool(v != 0)
-		case 13:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
-			}
-			m.ClockId = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarliestClusterMicros", wireType)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -56,26 +55,6 @@ func (t *Tracker) GetQueueingDelay() time.Duration {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.queueingDelay
-}
-
-// NeedsSlowVoter reports whether a majority of shard's voters must include one whose recent pings took over roundTrip.
-// A voter that has stopped answering counts as neither fast nor slow.
-func (t *Tracker) NeedsSlowVoter(shard *pb.Shard, roundTrip time.Duration) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	voters, fastCount, slowCount := AppendVoterNodes(make([]ids.NodeID, 0, 8), shard), 0, 0
-	for _, node := range voters {
-		switch p := t.peers[node]; {
-		case node == t.Self:
-			fastCount++
-		case p == nil || p.silence >= promptReplyTimeout:
-		case p.roundTrips.base+p.roundTrips.queueingDelay <= roundTrip:
-			fastCount++
-		default:
-			slowCount++
-		}
-	}
-	return fastCount <= len(voters)/2 && slowCount > 0
 }
 
 // GetTimeoutExtension returns how much longer than usual node may be silent

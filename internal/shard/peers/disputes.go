@@ -8,9 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// A voter is congested if it still sends other messages minCongestedDelay into a round that it has not answered.
-const minCongestedDelay = 1500 * time.Millisecond
-
 // disputeWaiter waits, until expiry, for the slow voters of a finished round.
 type disputeWaiter struct {
 	expiry time.Duration
@@ -20,7 +17,6 @@ type disputeWaiter struct {
 // AwaitSlowVoters continues the confirmation with stamp, if its clocks contradicted each other and a live voter
 // has yet to answer. Otherwise it returns false. done runs, from any task, once that voter has answered or the
 // monotonic time expiry has passed. Its time is as safe as that of ConfirmTime, but may leave out a fast clock.
-// It is zero if the dispute remains because a voter is congested.
 func (t *Tracker) AwaitSlowVoters(shard *pb.Shard, stamp, expiry time.Duration, done func(confirmedTime ids.Timestamp)) bool {
 	t.mu.Lock()
 	defer t.unlock()
@@ -62,12 +58,6 @@ func (t *Tracker) advanceDisputeLocked(r *round, elapsed time.Duration) {
 		// Every clock was read after r.start. The bound as of now would add the slow voter's round trip.
 		result, _ := combineReadings(r.readings, len(r.set.nodes))
 		_, latest := result.getAt(r.start)
-		if result.isWide(elapsed) && slices.ContainsFunc(r.set.nodes, func(node ids.NodeID) bool {
-			p := t.findPendingVoterLocked(r, node)
-			return p != nil && time.Duration(p.lastMessageTime.Load())-r.start >= minCongestedDelay
-		}) {
-			latest = 0
-		}
 		t.runAfterUnlock(func() { w.done(latest) })
 		return true
 	})

@@ -60,7 +60,7 @@ func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *p
 	}
 	ping.IsReply, ping.RequesterBootId, ping.SentNanos, ping.RequestNanos = true, request.bootID, request.stamp, int64(stamp)
 	ping.WallMicros, ping.HeldNanos = int64(t.Runtime.Now()), int64(t.Runtime.Elapsed()-request.arrival)
-	ping.ClockId, ping.RestoresConflictValues = uint32(t.ClockID), true
+	ping.RestoresConflictValues = true
 	if t.GetHealth != nil {
 		ping.Health = t.GetHealth()
 	}

@@ -107,7 +107,8 @@ func (t *Tracker) scheduleConfirmationLocked(set *voterSet) {
 // startRoundLocked lets the pings wait, if mayBeCarried, until the next Tick for other messages to carry them.
 func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 	r := &round{set: set, start: t.stampPingLocked(), readings: make(map[ids.NodeID]timeBounds), isConfirmation: len(set.waiters) > 0}
-	if r.isConfirmation && !set.isDisputed && t.queueingDelay >= minDeferralDelay {
+	// Beyond maxClockOffset, the round trip alone makes a majority's result wide, and the round would be repeated.
+	if r.isConfirmation && !set.isDisputed && t.queueingDelay >= minDeferralDelay && t.queueingDelay < maxClockOffset {
 		r.deferred = t.listSpareVotersLocked(set)
 	}
 	t.rounds, set.lastStart, set.isDisputed = append(t.rounds, r), r.start, false

@@ -20,7 +20,6 @@ import (
 type Options struct {
 	Runtime env.Runtime
 	Self    ids.NodeID
-	ClockID ids.ClockID
 	Send    func(ids.NodeID, *peerpb.Ping)
 	// OnChange reports that a peer fell silent, returned or restarted.
 	OnChange func(ids.NodeID)

@@ -119,7 +119,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	a.shared.Runtime.HitFailpoint("cutover.record.before")
 	// A child that has a record may have led already, even if a snapshot has since reset the parent's log.
 	newChildren := slices.DeleteFunc(slices.Clone(children), a.hasRecord)
-	needed := a.shared.LifeCycle.CreateChildren(r.shardID, children, a.Entry, func() {
+	needed := a.shared.LifeCycle.CreateChildren(r.shardID, children, commit, a.Entry, func() {
 		a.shared.Runtime.HitFailpoint("cutover.record.after")
 		r.post(func() { r.reporter.hasChildren = true })
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -86,7 +87,7 @@ type LifeCycle interface {
 	// CreateChildren freezes parent and creates its children in one log record,
 	// then runs durable. It returns, for each child, whether the caller must
 	// build its store: a child that has local state is never created again.
-	CreateChildren(parent ids.ShardID, children []*pb.Shard, cutover ids.EntryID, durable func()) (needed []bool)
+	CreateChildren(parent ids.ShardID, children []*pb.Shard, commit *statepb.SplitCommit, cutover ids.EntryID, durable func()) (needed []bool)
 	// StartChild starts a child that CreateChildren created.
 	StartChild(options Options)
 	// Retire destroys a parent whose children exist on a majority, unless a

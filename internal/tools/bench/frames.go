@@ -13,7 +13,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/flow/admission"
-	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -54,7 +53,7 @@ func dialFrames(ctx context.Context, address string, tlsConfig *tls.Config, clus
 		return nil, err
 	}
 	c := &frameConnection{socket: socket, writeID: pb.WriteID{ClientHigh: rand.Uint64(), ClientLow: rand.Uint64()}}
-	c.stats.DialCount, c.writeID.ClockId = 1, uint32(bootid.GetClockID())
+	c.stats.DialCount = 1
 	if err := getFrameLoops().Adopt(socket.Socket, c.receiveResponses); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
