@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,8 @@ func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	var createOptions backup.CreateOptions
+	var lostShards []string
+	var fillDirectory string
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Back up a running cluster",
@@ -33,8 +36,16 @@ split or move meanwhile. It needs the admin role.`,
 		Args: cobra.ExactArgs(1),
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 			createOptions.Notify = newProgressPrinter(command).printNotice
+			var source backup.Source = &backup.ClusterSource{Admin: admin}
+			if command.Flags().Changed("lost-shards") {
+				filled, err := fillLostShards(command, source, lostShards, fillDirectory)
+				if err != nil {
+					return classifyTransferError(err)
+				}
+				source, createOptions.PerShard = filled, true
+			}
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
-				manifest, err := backup.Create(command.Context(), &backup.ClusterSource{Admin: admin}, arguments[0], createOptions, progress)
+				manifest, err := backup.Create(command.Context(), source, arguments[0], createOptions, progress)
 				if err == nil {
 					warnOfMissingResults(command, manifest)
 				}
@@ -49,7 +60,33 @@ split or move meanwhile. It needs the admin role.`,
 	command.Flags().BoolVar(&createOptions.Resume, "resume", false, "if DIRECTORY holds an unfinished backup, continue it")
 	command.Flags().BoolVar(&createOptions.PerShard, "per-shard", false,
 		"pause no writes, and read shards at different moments; the backup may hold a write without an earlier one")
+	command.Flags().StringSliceVar(&lostShards, "lost-shards", nil, "IDs of shards that have lost their majority for good; implies --per-shard")
+	command.Flags().StringVar(&fillDirectory, "fill-from", "", "an earlier backup, which supplies the keys of --lost-shards")
+	command.MarkFlagsRequiredTogether("lost-shards", "fill-from")
 	return command
+}
+
+func fillLostShards(command *cobra.Command, cluster backup.Source, lostShards []string, directory string) (backup.Source, error) {
+	if len(lostShards) == 0 || directory == "" {
+		return nil, newUsageError("--lost-shards and --fill-from must not be empty")
+	}
+	var shardIDs []uint64
+	for _, text := range lostShards {
+		id, err := parseID("--lost-shards", text)
+		if err != nil {
+			return nil, err
+		}
+		shardIDs = append(shardIDs, id)
+	}
+	source, err := backup.FillLostShards(command.Context(), cluster, shardIDs, directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, route := range source.LostRoutes {
+		command.PrintErrf("Warning: keys %v of shard %d lose the writes and deletions since %s.\n",
+			route.Shard.Range(), route.Shard.Id, source.GetFillTime().Format(time.RFC3339))
+	}
+	return source, nil
 }
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {

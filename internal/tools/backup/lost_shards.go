@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+// parallelProbeCount lost shards are probed at once, since each lost node takes a dial timeout.
+const parallelProbeCount = 32
+
+// FilledSource is a cluster whose lost shards are read from an earlier backup. Each key comes
+// from exactly one of the two, so a record that a surviving shard has deleted stays absent.
+// It serves only per-shard backups.
+type FilledSource struct {
+	Source
+	// LostRoutes are in key order.
+	LostRoutes []*pb.Route
+	// earlier is verified only as its pieces are read.
+	earlier *Verified
+}
+
+// FillLostShards returns cluster with the ranges of shardIDs taken from the backup in directory. It fails if one of them serves.
+func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, directory string) (*FilledSource, error) {
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	routes, err := cluster.ListRoutes(ctx, keys.Range{})
+	if err != nil {
+		return nil, err
+	}
+	routes = slices.DeleteFunc(routes, func(route *pb.Route) bool { return !slices.Contains(shardIDs, route.Shard.Id) })
+	for _, id := range shardIDs {
+		if !slices.ContainsFunc(routes, func(route *pb.Route) bool { return route.Shard.Id == id }) {
+			return nil, status.Errorf(codes.NotFound, "shard %d owns no keys; 'splitkv shard list' shows those that do", id)
+		}
+	}
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(parallelProbeCount)
+	for _, route := range routes {
+		probes.Go(func() error { return checkShardIsLost(ctx, cluster, route) })
+	}
+	if err := probes.Wait(); err != nil {
+		return nil, err
+	}
+	return &FilledSource{Source: cluster, LostRoutes: routes, earlier: &Verified{Manifest: manifest, directory: directory}}, nil
+}
+
+// checkShardIsLost keeps a mistyped ID from rolling back a range whose data still exists.
+func checkShardIsLost(ctx context.Context, cluster Source, route *pb.Route) error {
+	for _, node := range listReplicaNodes([]*pb.Route{route}) {
+		err := cluster.ReadShard(ctx, node, &pb.ReadShardRequest{Start: route.Shard.Start}, func(*pb.ReadShardResponse) error {
+			return status.Errorf(codes.FailedPrecondition, "shard %d is not lost: node %d serves its keys", route.Shard.Id, node)
+		})
+		if !adminclient.IsTransient(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetFillTime returns the time before which the lost ranges have every acknowledged write.
+func (s *FilledSource) GetFillTime() time.Time { return s.earlier.Manifest.StartedAt }
+
+// ReadShard implements Source.
+func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
+	index := slices.IndexFunc(s.LostRoutes, func(route *pb.Route) bool { return route.Shard.Range().Contains(request.Start) })
+	if index < 0 {
+		return s.Source.ReadShard(ctx, node, request, visit)
+	}
+	header := &pb.ReadShardResponse{Shard: s.LostRoutes[index].Shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}
+	// The earlier backup has other boundaries if shards have split since.
+	span := keys.Range{Start: request.Start, End: header.Shard.End}
+	var pieces []Piece
+	for _, piece := range s.earlier.Manifest.Pieces {
+		if overlap := span.Intersect(piece.getRange()); overlap.Contains(overlap.Start) {
+			pieces, header.LastVersion = append(pieces, piece), max(header.LastVersion, uint64(piece.LastVersion))
+		}
+	}
+	if err := visit(header); err != nil {
+		return err
+	}
+	for _, piece := range pieces {
+		if err := s.earlier.visitPiece(ctx, piece, func(next block) error {
+			return visit(&pb.ReadShardResponse{
+				Records: slices.DeleteFunc(next.records, func(record *pb.Record) bool { return !span.Contains(record.Key) }),
+				IdempotencyResults: slices.DeleteFunc(next.results, func(result *pb.IdempotencyResult) bool {
+					return !span.Contains(result.Partition)
+				}),
+			})
+		}); err != nil {
+			return fmt.Errorf("fill from %s: %w", s.earlier.directory, err)
+		}
+	}
+	return nil
+}

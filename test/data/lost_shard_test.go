@@ -1,0 +1,113 @@
+package data_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+// runLostShardProcedure runs the commands of the manual's section, with variables in their environment.
+func runLostShardProcedure(t *testing.T, variables ...string) string {
+	manual, err := os.ReadFile("../../docs/recovery.md")
+	require.NoError(t, err)
+	match := regexp.MustCompile("(?s)## Two replicas of a shard are lost.*?```sh(.*?)```").FindSubmatch(manual)
+	require.NotNil(t, match)
+	shell := exec.CommandContext(harness.NewContext(t), "sh", "-euc", `splitkv() { "$BINARY" "$@"; }`+string(match[1]))
+	shell.Dir, shell.Env = t.TempDir(), slices.Concat(os.Environ(), variables, []string{"BINARY=" + harness.GetBinary(t)})
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
+	t.Parallel()
+	const prefixes = "abcdefghijkl"
+	cluster, ctx := startCluster(t, 5, "c", "e", "g", "i", "k"), harness.NewContext(t)
+	harness.RunOn(t, cluster, "cluster", "freeze").RequireSuccess(t)
+	store := connect(t, cluster.Endpoints()...)
+	executeTxn := func(target *client.Client, idempotencyKey string, ops ...client.Op) client.Result {
+		result, err := target.Txn(ctx, ops, client.WithIdempotencyKey(idempotencyKey))
+		require.NoError(t, err)
+		return result
+	}
+	sellSeats := func(target *client.Client, prefix string) client.Result {
+		return executeTxn(target, "sale", client.OpPut(prefix+"#refunded", []byte("sold")), client.OpPut(prefix+"#resold", []byte("first")))
+	}
+	changeSeats := func(target *client.Client, prefix string) client.Result {
+		return executeTxn(target, "change", client.OpDelete(prefix+"#refunded"), client.OpPut(prefix+"#resold", []byte("second")))
+	}
+	for prefix := range strings.SplitSeq(prefixes, "") {
+		sellSeats(store, prefix)
+	}
+	lastBackup := filepath.Join(t.TempDir(), "last")
+	harness.RunOn(t, cluster, "backup", lastBackup).RequireSuccess(t)
+	for prefix := range strings.SplitSeq(prefixes, "") {
+		changeSeats(store, prefix)
+	}
+
+	// The backup's first piece covers a lost shard and a surviving one.
+	splitAt(t, cluster, "b")
+	lostNodes := waitForRoute(t, cluster, "a").Shard.Replicas[:2]
+	sibling, spareNode := waitForRoute(t, cluster, "b").Shard, ids.NodeID(1)
+	for sibling.FindReplicaOnNode(spareNode) != nil {
+		spareNode++
+	}
+	harness.RunOn(t, cluster, "shard", "move", fmt.Sprint(sibling.Id), "--from", fmt.Sprint(lostNodes[0].NodeId), "--to", fmt.Sprint(spareNode)).RequireSuccess(t)
+	listing, err := cluster.Admin().ListShards(ctx, &pb.ListShardsRequest{})
+	require.NoError(t, err)
+	expected, lostIDs, isLost := map[string]string{}, map[string]bool{}, map[string]bool{}
+	for prefix := range strings.SplitSeq(prefixes, "") {
+		shard := listing.Shards[slices.IndexFunc(listing.Shards, func(status *pb.ShardStatus) bool {
+			return status.Route.Shard.Range().Contains([]byte(prefix))
+		})].Route.Shard
+		expected[prefix+"#resold"] = "second"
+		if shard.Id != sibling.Id && shard.FindReplicaOnNode(lostNodes[0].NodeID()) != nil && shard.FindReplicaOnNode(lostNodes[1].NodeID()) != nil {
+			expected[prefix+"#resold"], expected[prefix+"#refunded"] = "first", "sold"
+			lostIDs[fmt.Sprint(shard.Id)], isLost[prefix] = true, true
+		}
+	}
+	require.True(t, isLost["a"])
+	for _, member := range lostNodes {
+		require.NoError(t, cluster.Kill(cluster.FindIndex(member.NodeID())))
+	}
+
+	lostList := strings.Join(slices.Sorted(maps.Keys(lostIDs)), ",")
+	runBackup := func(shardIDs string) harness.Result {
+		return harness.RunOn(t, cluster, "backup", t.TempDir(), "--lost-shards", shardIDs, "--fill-from", lastBackup)
+	}
+	replacement := startCluster(t, 1)
+	output := runLostShardProcedure(t, "OLD_CLUSTER="+strings.Join(cluster.Endpoints(), ","), "NEW_CLUSTER="+replacement.Endpoints()[0],
+		"LOST_SHARD_IDS="+lostList, "LAST_BACKUP="+lastBackup)
+	require.Equal(t, len(lostIDs), strings.Count(output, "lose the writes and deletions since"), output)
+	restored, actual := connect(t, replacement.Endpoints()...), map[string]string{}
+	for _, record := range scanAll(t, restored) {
+		actual[record.Key] = string(record.Value)
+	}
+	require.Equal(t, expected, actual)
+	for prefix := range strings.SplitSeq(prefixes, "") {
+		require.True(t, sellSeats(restored, prefix).Replayed, prefix)
+		require.Equal(t, !isLost[prefix], changeSeats(restored, prefix).Replayed, prefix)
+	}
+
+	runBackup(fmt.Sprint(lostList, ",", sibling.Id)).RequireFailure(t, exitConflict, fmt.Sprintf("shard %d is not lost", sibling.Id))
+	runBackup("999").RequireFailure(t, exitNotFound, "shard 999 owns no keys")
+	pieces, err := filepath.Glob(filepath.Join(lastBackup, "*.piece"))
+	require.NoError(t, err)
+	for _, piece := range pieces {
+		require.NoError(t, os.Truncate(piece, 0))
+	}
+	runBackup(lostList).RequireFailure(t, exitViolation, "checksum mismatch")
+}
