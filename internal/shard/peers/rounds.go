@@ -25,6 +25,9 @@ const (
 	roundOverlapDelay = 50 * time.Millisecond
 	// From minDeferralDelay of queueing on, packets are scarce, and a confirmation first asks only the fastest majority.
 	minDeferralDelay = 5 * time.Millisecond
+	// maxConfirmationAdvance bounds what a round's duration adds to the confirmed time. If the
+	// pings were delayed, and not the replies, each TTL that counts from it ends that much later.
+	maxConfirmationAdvance = 500 * time.Millisecond
 	// roundTimeout bounds a round, and the wait for one.
 	roundTimeout = 3 * time.Second
 )
@@ -176,7 +179,8 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	if !ok {
 		return
 	}
-	_, latest := result.getAt(elapsed)
+	// Every clock was read after the waiters' calls, so the bound is safe as of any time from r.start on.
+	_, latest := result.getAt(min(elapsed, r.start+maxConfirmationAdvance))
 	isWide := result.isWide(elapsed)
 	if isWide && len(r.deferred) > 0 {
 		t.repeatRoundLocked(r)
