@@ -21,7 +21,7 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 		Short: "Create, list and revoke TLS certificates",
 		Example: `  splitkv cert create-ca
   splitkv cert create-node db1.example.com 10.0.0.1
-  splitkv cert create-client alice --role admin --cluster-id ID`,
+  splitkv cert create-client alice --role admin --cluster-id r4pn23254t2f65un`,
 	}
 	command.PersistentFlags().StringVar(&issue.Directory, "certs-dir", "certs", "directory of the certificates and keys")
 
