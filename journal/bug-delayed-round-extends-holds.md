@@ -8,24 +8,29 @@ with a TTL waits for a round of its own, and the bounds are the intersection of 
 
 **Experiment.** In the simulation, with one voter isolated, a hold was sent every 50 ms through 12 faults of 0.5 to 2.5 s, for 5 seeds. The table
 has the most by which an expiry time exceeded the acknowledgement plus the TTL, in ms. The grace of every TTL is 200 of them.
+The figure in parentheses is for holds that were answered within 0.5 s.
 
-| Fault | Before | Before, holds answered within 0.5 s | After | After, within 0.5 s |
-|---|---|---|---|---|
-| The follower restarts | 200 | 200 | 200 | 200 |
-| It restarts, and is then paused | 852 | 651 | 207 | 206 |
-| It is paused | 286 | 286 | 199 | 199 |
-| The leader is paused | 201 | 201 | 200 | 200 |
-| Replies to pings are held | 221 | 202 | 212 | 199 |
-| Pings to the follower are held | **2,721** | 650 | 781 | 247 |
+| Fault | Before | As of the round's start | At most 0.5 s after it (chosen) |
+|---|---|---|---|
+| The follower restarts | 200 (200) | 200 (200) | 200 (200) |
+| It restarts, and is then paused | 852 (651) | 207 (206) | 700 (651) |
+| It is paused | 286 (286) | 199 (199) | 286 (286) |
+| The leader is paused | 201 (201) | 200 (200) | 201 (201) |
+| Replies to pings are held | 221 (202) | 212 (199) | 212 (202) |
+| Pings to the follower are held | **2,721** (650) | 781 (247) | 781 (650) |
 
-A long pause of the whole follower ends the leadership, which caps the effect. A delay of the pings alone does not.
+Only a delay of the pings alone exceeded the promised 1 s.
 
 **Cause.** A reading's upper bound assumes that the clock was read when the ping left. If the ping was delayed, the bound as of the round's end
 is ahead by that delay. The shared bounds resist this, through the intersection and `acceptLateResult`. But a write that waited for the round got the
 raw bound as its confirmed time, and its TTL counted from the later of the two. The guarantee's exception for a slow majority covered that, needlessly.
 
-**Fix.** The confirmed time is the bound as of the round's *start*. It only has to be no earlier than the request, and every clock in the
-round was read after that. The resolution of disputes already reasoned so.
+**Fix.** The confirmed time only has to be no earlier than the request, and every clock in the round was read after that. So the bound
+is safe as of any time from the round's start on. It is now taken at most 0.5 s after that start.
+
+Taking it at the start is tighter, but fails `TestFreezeShorterThanTheRoundTripIsNotHiddenByOlderSamples`: on a leader that was frozen, with slow
+*replies*, a TTL would count from its request and no longer from its evaluation. A leader cannot tell that case from delayed pings. The cap
+keeps the stronger behaviour for every round trip that the guarantee assumes.
 
 **Test.** `TestOneDelayedRoundExtendsNoHold`.
 
