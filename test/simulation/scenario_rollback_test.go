@@ -118,7 +118,7 @@ func TestOldCopyIsNotAppointedAgain(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
-func TestLeaderWithholdsCutoverThatItDoesNotKnowToBeCommitted(t *testing.T) {
+func TestOldCopyIsNotAppointedByLeaderThatMissedTheCommit(t *testing.T) {
 	runScenarios(t, map[string]bool{"log comparison": false, "recovery": true}, func(s *scenario, restartsOther bool) {
 		s.installReleases(ids.MaxClusterVersion, s.follower, s.other)
 		startOriginal := s.migrateLeader()

@@ -146,7 +146,7 @@ type Message struct {
 	DiskEpoch uint64 `protobuf:"fixed64,12,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// The highest epochs that the sender knows for the members of the message's shard.
 	MemberEpochs []*MemberEpoch `protobuf:"bytes,7,rep,name=member_epochs,json=memberEpochs,proto3" json:"member_epochs,omitempty"`
-	// As in Ping. For a release of cluster version 1, the receiver sets it to an ID of the connection.
+	// As in Ping.
 	BootId uint64 `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The synced position of the sender's log when its process started, and now.
 	StartPosition uint64 `protobuf:"varint,9,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
@@ -759,8 +759,6 @@ type Raft struct {
 	// On a heartbeat response: the pressure of the sender's store, and its node's CPU utilization.
 	StoragePressure float64 `protobuf:"fixed64,14,opt,name=storage_pressure,json=storagePressure,proto3" json:"storage_pressure,omitempty"`
 	CpuUtilization  float64 `protobuf:"fixed64,15,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	// If set, the sender's transport writes the message to no other process of a release of cluster version 1.
-	CheckedBootId uint64 `protobuf:"fixed64,16,opt,name=checked_boot_id,json=checkedBootId,proto3" json:"checked_boot_id,omitempty"`
 	// From a leader: the members for which every replica keeps log.
 	LaggingMembers []*MemberHold `protobuf:"bytes,90,rep,name=lagging_members,json=laggingMembers,proto3" json:"lagging_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -898,13 +896,6 @@ func (x *Raft) GetStoragePressure() float64 {
 func (x *Raft) GetCpuUtilization() float64 {
 	if x != nil {
 		return x.CpuUtilization
-	}
-	return 0
-}
-
-func (x *Raft) GetCheckedBootId() uint64 {
-	if x != nil {
-		return x.CheckedBootId
 	}
 	return 0
 }
@@ -1111,11 +1102,7 @@ type RecoveryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The sender needs no reply from a confirmed leader.
-	HasFloor bool `protobuf:"varint,2,opt,name=has_floor,json=hasFloor,proto3" json:"has_floor,omitempty"`
-	// The process of an earlier release that the sender is about to count. A receiver that
-	// knows another process of that node does not reply. Earlier releases omit and ignore both.
-	GuardedNodeId uint64 `protobuf:"varint,60,opt,name=guarded_node_id,json=guardedNodeId,proto3" json:"guarded_node_id,omitempty"`
-	GuardedBootId uint64 `protobuf:"fixed64,61,opt,name=guarded_boot_id,json=guardedBootId,proto3" json:"guarded_boot_id,omitempty"`
+	HasFloor      bool `protobuf:"varint,2,opt,name=has_floor,json=hasFloor,proto3" json:"has_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,20 +1151,6 @@ func (x *RecoveryQuery) GetHasFloor() bool {
 	return false
 }
 
-func (x *RecoveryQuery) GetGuardedNodeId() uint64 {
-	if x != nil {
-		return x.GuardedNodeId
-	}
-	return 0
-}
-
-func (x *RecoveryQuery) GetGuardedBootId() uint64 {
-	if x != nil {
-		return x.GuardedBootId
-	}
-	return 0
-}
-
 type RecoveryReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1190,7 +1163,7 @@ type RecoveryReply struct {
 	ConfirmedLeader bool `protobuf:"varint,6,opt,name=confirmed_leader,json=confirmedLeader,proto3" json:"confirmed_leader,omitempty"`
 	// The sender's store is corrupt, so it cannot pass its entries on.
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// The sender is recovering, or its store is failing. Earlier releases omit and ignore it.
+	// The sender is recovering, or its store is failing.
 	Impaired      bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1464,7 +1437,7 @@ type Ping struct {
 	LatestClusterMicros   int64 `protobuf:"varint,15,opt,name=latest_cluster_micros,json=latestClusterMicros,proto3" json:"latest_cluster_micros,omitempty"`
 	// The sender also refuses, as a follower, entries that add rows.
 	IsDiskExhausted bool `protobuf:"varint,16,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
-	// In a reply: the sender can replay a conflict that is stored without its value.
+	// Set in every reply. Only 7502f6a reads it.
 	RestoresConflictValues bool `protobuf:"varint,20,opt,name=restores_conflict_values,json=restoresConflictValues,proto3" json:"restores_conflict_values,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -1812,7 +1785,7 @@ type Forward struct {
 	Probe *ForwardProbe `protobuf:"bytes,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	// A receiver that does not lead passes command on to the leader, once.
 	MayRelayCommand bool `protobuf:"varint,7,opt,name=may_relay_command,json=mayRelayCommand,proto3" json:"may_relay_command,omitempty"`
-	// The receiver describes its node. An earlier release runs command instead, which is empty.
+	// The receiver describes its node.
 	DescribeNode bool `protobuf:"varint,8,opt,name=describe_node,json=describeNode,proto3" json:"describe_node,omitempty"`
 	// The shard to which the sender routed requests.
 	ShardId uint64 `protobuf:"varint,30,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -2491,7 +2464,7 @@ type SnapshotMessage struct {
 	End        *SnapshotEnd           `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	// The answer to an offer without files: the sender may now make a checkpoint.
 	Accept bool `protobuf:"varint,6,opt,name=accept,proto3" json:"accept,omitempty"`
-	// With accept: the receiver understands provisional offers.
+	// Set with accept. Only 7502f6a reads it.
 	AcceptsRounds bool `protobuf:"varint,7,opt,name=accepts_rounds,json=acceptsRounds,proto3" json:"accepts_rounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3173,7 +3146,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"CommitHint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb3\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x91\x04\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -3194,9 +3167,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vwall_micros\x18\r \x01(\x03R\n" +
 	"wallMicros\x12)\n" +
 	"\x10storage_pressure\x18\x0e \x01(\x01R\x0fstoragePressure\x12'\n" +
-	"\x0fcpu_utilization\x18\x0f \x01(\x01R\x0ecpuUtilization\x12&\n" +
-	"\x0fchecked_boot_id\x18\x10 \x01(\x06R\rcheckedBootId\x12D\n" +
-	"\x0flagging_members\x18Z \x03(\v2\x1b.splitkv.peer.v1.MemberHoldR\x0elaggingMembers\"w\n" +
+	"\x0fcpu_utilization\x18\x0f \x01(\x01R\x0ecpuUtilization\x12D\n" +
+	"\x0flagging_members\x18Z \x03(\v2\x1b.splitkv.peer.v1.MemberHoldR\x0elaggingMembersJ\x04\b\x10\x10\x11\"w\n" +
 	"\n" +
 	"MemberHold\x12\x1d\n" +
 	"\n" +
@@ -3212,12 +3184,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vSplitReport\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x125\n" +
 	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\x124\n" +
-	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"\x92\x01\n" +
+	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"N\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\x12&\n" +
-	"\x0fguarded_node_id\x18< \x01(\x04R\rguardedNodeId\x12&\n" +
-	"\x0fguarded_boot_id\x18= \x01(\x06R\rguardedBootId\"\xff\x01\n" +
+	"\thas_floor\x18\x02 \x01(\bR\bhasFloorJ\x04\b<\x10=J\x04\b=\x10>\"\xff\x01\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

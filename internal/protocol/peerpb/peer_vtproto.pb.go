@@ -198,7 +198,6 @@ func (m *Raft) CloneVT() *Raft {
 	r.WallMicros = m.WallMicros
 	r.StoragePressure = m.StoragePressure
 	r.CpuUtilization = m.CpuUtilization
-	r.CheckedBootId = m.CheckedBootId
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -310,8 +309,6 @@ func (m *RecoveryQuery) CloneVT() *RecoveryQuery {
 	r := new(RecoveryQuery)
 	r.Nonce = m.Nonce
 	r.HasFloor = m.HasFloor
-	r.GuardedNodeId = m.GuardedNodeId
-	r.GuardedBootId = m.GuardedBootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1301,9 +1298,6 @@ func (this *Raft) EqualVT(that *Raft) bool {
 	if this.CpuUtilization != that.CpuUtilization {
 		return false
 	}
-	if this.CheckedBootId != that.CheckedBootId {
-		return false
-	}
 	if len(this.LaggingMembers) != len(that.LaggingMembers) {
 		return false
 	}
@@ -1427,12 +1421,6 @@ func (this *RecoveryQuery) EqualVT(that *RecoveryQuery) bool {
 		return false
 	}
 	if this.HasFloor != that.HasFloor {
-		return false
-	}
-	if this.GuardedNodeId != that.GuardedNodeId {
-		return false
-	}
-	if this.GuardedBootId != that.GuardedBootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3089,14 +3077,6 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
-	if m.CheckedBootId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedBootId))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x81
-	}
 	if m.CpuUtilization != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CpuUtilization))))
@@ -3420,21 +3400,6 @@ func (m *RecoveryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.GuardedBootId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GuardedBootId))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe9
-	}
-	if m.GuardedNodeId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedNodeId))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.HasFloor {
 		i--
@@ -5596,9 +5561,6 @@ func (m *Raft) SizeVT() (n int) {
 	if m.CpuUtilization != 0 {
 		n += 9
 	}
-	if m.CheckedBootId != 0 {
-		n += 10
-	}
 	if len(m.LaggingMembers) > 0 {
 		for _, e := range m.LaggingMembers {
 			l = e.SizeVT()
@@ -5695,12 +5657,6 @@ func (m *RecoveryQuery) SizeVT() (n int) {
 	}
 	if m.HasFloor {
 		n += 2
-	}
-	if m.GuardedNodeId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedNodeId))
-	}
-	if m.GuardedBootId != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8256,16 +8212,6 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CpuUtilization = float64(math.Float64frombits(v))
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckedBootId", wireType)
-			}
-			m.CheckedBootId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CheckedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingMembers", wireType)
@@ -8799,35 +8745,6 @@ func (m *RecoveryQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFloor = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuardedNodeId", wireType)
-			}
-			m.GuardedNodeId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GuardedNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 61:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuardedBootId", wireType)
-			}
-			m.GuardedBootId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.GuardedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14794,16 +14711,6 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CpuUtilization = float64(math.Float64frombits(v))
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckedBootId", wireType)
-			}
-			m.CheckedBootId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CheckedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingMembers", wireType)
@@ -15334,35 +15241,6 @@ func (m *RecoveryQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFloor = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuardedNodeId", wireType)
-			}
-			m.GuardedNodeId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GuardedNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 61:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuardedBootId", wireType)
-			}
-			m.GuardedBootId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.GuardedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
