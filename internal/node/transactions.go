@@ -7,6 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/node/transactions"
+	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
@@ -24,13 +25,15 @@ func (n *Node) newTransactionService() *transactions.Service {
 	return transactions.New(transactions.Options{
 		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
 		FindTable: func(key []byte) *txntable.Applied {
-			if local := n.replicas.get(n.routes.Lookup(key).GetShard().ShardID()); local != nil && !local.View().IsFrozen {
+			if local := n.replicas.get(n.routes.Lookup(key).GetShard().ShardID()); local != nil && isServingLeader(local.View()) {
 				return local.GetTxnTable()
 			}
 			return nil
 		},
 	})
 }
+
+func isServingLeader(view *replica.View) bool { return view.IsLeader && !view.IsFrozen }
 
 // startTransactions returns the requests that need no coordinator.
 func (n *Node) startTransactions(requests []*pb.Request, responder gateway.Responder) []*pb.Request {
@@ -39,7 +42,7 @@ func (n *Node) startTransactions(requests []*pb.Request, responder gateway.Respo
 
 func (n *Node) visitLedTxnTables(visit func(*txntable.Table)) {
 	for _, r := range n.replicas.list() {
-		if view := r.View(); view.IsLeader && !view.IsFrozen {
+		if isServingLeader(r.View()) {
 			visit(r.GetTxnTable().GetTable())
 		}
 	}

@@ -164,7 +164,9 @@ func (i *incarnation) handleFailpoint(failpoint string) {
 	if i.isDead {
 		return
 	}
-	c.runTriggers(m, failpoint)
+	if c.runTriggers(m, failpoint); strings.HasPrefix(failpoint, "txn.") { // A coordinator uses no disk.
+		return
+	}
 	isStalled := func(prefix *string) bool { return !i.isDead && strings.HasPrefix(failpoint, *prefix) }
 	for isInTask := true; isInTask && slices.ContainsFunc(m.stalls, isStalled); {
 		isInTask = i.process.Sleep(5 * time.Millisecond)

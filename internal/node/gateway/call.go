@@ -6,7 +6,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
-	"github.com/finchline/splitkv/internal/node/transactions"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -100,13 +99,9 @@ func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
 func (c *call) SetWrite(write *kv.PreparedWrite) { c.write, c.writeRequestID = write, c.request.Id }
 
 func (c *call) Respond(response *pb.Response) {
-	if !response.Failure.IsLocked() || !c.gateway.Transactions.LockWaiter.TakeLockedCall(c.detachFromBatch().describeForLockWaiter(), response) {
+	if !response.Failure.IsLocked() || !c.waitForLocks(response) {
 		c.sendResponse(response)
 	}
-}
-
-func (c *call) describeForLockWaiter() transactions.Call {
-	return transactions.Call{Request: c.request, Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom}
 }
 
 func (c *call) sendResponse(response *pb.Response) {

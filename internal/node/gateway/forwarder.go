@@ -63,6 +63,8 @@ type forward struct {
 	route *pb.Route // that calls followed
 	// Its calls are nil where they have been answered.
 	batch
+	// isWaiting is nil, or marks the calls that wait for a lock and have returned their credit.
+	isWaiting   []bool
 	remaining   int
 	memoryBytes int
 	// onResult is set for a command. It gets nil if the reply is lost.
@@ -72,14 +74,14 @@ type forward struct {
 // takeCall removes an unanswered call.
 func (f *forward) takeCall(index int) replica.Call {
 	taken := f.calls[index]
+	f.returnCreditOnce(index)
 	f.calls[index], f.remaining = nil, f.remaining-1
-	f.returnCredit(taken)
 	return taken
 }
 
 func (f *forward) returnAllCredit() {
-	for _, c := range f.calls {
-		f.returnCredit(c)
+	for index := range f.calls {
+		f.returnCreditOnce(index)
 	}
 }
 
@@ -132,6 +134,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 			calls[index] = pending.takeCall(int(id))
 		}
 	}
+	pending.markWaiting(reply.WaitingIds)
 	if pending.remaining == 0 {
 		f.removeLocked(pending)
 	}

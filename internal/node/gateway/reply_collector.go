@@ -35,12 +35,16 @@ type replyCollector struct {
 	sample  credit.Sample
 	arrival time.Duration
 
-	mu        sync.Mutex
+	mu sync.Mutex
+	// remaining omits the requests that wait for a lock, which must delay no other response.
 	remaining int
+	lockWaits lockWaits
 	responses []*pb.Response
 	size      int
 	// refusalCount is the number of responses that report an overload.
 	refusalCount int
+	// finalCredit is the credit that was granted when remaining reached zero.
+	finalCredit uint32
 	// cancelTimer is set while responses wait.
 	cancelTimer func()
 }
@@ -56,7 +60,14 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
 		c.refusalCount++
 	}
-	if c.remaining--; c.remaining == 0 || c.size >= maxForwardBytes {
+	if !c.lockWaits.isWaiting(response.Id) {
+		c.remaining--
+	}
+	c.scheduleFlushLocked()
+}
+
+func (c *replyCollector) scheduleFlushLocked() {
+	if c.remaining == 0 || c.size >= maxForwardBytes {
 		c.flushLocked()
 	} else if c.cancelTimer == nil {
 		c.cancelTimer = c.gateway.Runtime.After(maxCollectionDelay, func() {
@@ -71,18 +82,26 @@ func (c *replyCollector) flushLocked() {
 	if c.cancelTimer != nil {
 		c.cancelTimer()
 	}
-	if len(c.responses) > 0 {
-		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses, Credit: c.grantCredit()})
+	if waitingIDs := c.lockWaits.takeUnreported(); len(c.responses)+len(waitingIDs) > 0 {
+		// The wait for a lock says nothing about the node's queues.
+		grantedCost := c.finalCredit
+		if grantedCost == 0 {
+			grantedCost = c.grantCredit(len(c.responses) + len(waitingIDs))
+		}
+		if c.remaining == 0 {
+			c.finalCredit = grantedCost
+		}
+		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses, Credit: grantedCost, WaitingIds: waitingIDs})
 	}
 	c.responses, c.size, c.refusalCount, c.cancelTimer = nil, 0, 0, nil
 }
 
-func (c *replyCollector) grantCredit() uint32 {
+func (c *replyCollector) grantCredit(requestCount int) uint32 {
 	if c.local == nil {
 		return 0
 	}
 	now := c.gateway.Runtime.Elapsed()
-	c.sample.Residence, c.sample.ServedShare = now-c.arrival, 1-float64(c.refusalCount)/float64(len(c.responses))
+	c.sample.Residence, c.sample.ServedShare = now-c.arrival, 1-float64(c.refusalCount)/float64(requestCount)
 	c.sample.RoundDuration = c.local.GetRoundDuration(c.isWrite)
 	return uint32(c.gateway.credits.GrantCredit(c.sample, now))
 }

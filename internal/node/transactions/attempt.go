@@ -83,6 +83,9 @@ func (a *attempt) receivePrepared(index int, response *pb.Response) {
 	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID:
 		a.prepared[index] = &pb.Response{Outcome: response.Outcome} // Only the earliest conflict's record is kept.
 		a.recordFailure(index, response)
+	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED && a.failed == nil:
+		a.restartTransaction(response)
+		return
 	case !response.Failure.IsLocked():
 		a.refusal = cmp.Or(a.refusal, response.Failure, admission.ExpiredFailure) // never nil, or the attempt would commit
 	}
@@ -159,7 +162,6 @@ func (a *attempt) sendCommit(phase *pb.TxnPhase, receive func(*pb.Response)) {
 }
 
 func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *pb.Response) {
-	a.sender.Runtime.HitFailpoint("txn.commit.after")
 	if isApplied(response) && !response.Replayed {
 		a.sender.counters.Commits.Add(1)
 	}
@@ -167,11 +169,8 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED && isApplied(response):
 		a.commitParts(participants, response.Version)
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
-		if a.abortParts(); !a.isExpired() {
-			a.sender.counters.Restarts.Add(1)
-			startAttempt(a.sender, a.transaction)
-			return
-		}
+		a.restartTransaction(response)
+		return
 	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && len(a.parts) > 1:
 		// The commit may yet apply, so even shared locks must stay until it has been decided.
 		a.sender.decideAttempt(a.descriptor, func(decided *pb.Response) {
@@ -185,6 +184,15 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 		a.abortParts()
 	}
 	a.setAnswer(response)
+}
+
+func (a *attempt) restartTransaction(aborted *pb.Response) {
+	if a.abortParts(); a.isExpired() {
+		a.setAnswer(aborted)
+		return
+	}
+	a.sender.counters.Restarts.Add(1)
+	startAttempt(a.sender, a.transaction)
 }
 
 func (a *attempt) commitParts(participants []*pb.TxnParticipant, version uint64) {

@@ -37,7 +37,10 @@ func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) {
 	}
 	b.suspensions, b.endTime = append(b.suspensions, waiting), now+admission.MaxWait
 	if mustAbort(waiting.call.Request.Txn.GetPhase(), holder.Attempt) {
-		b.resolveTime = now
+		// The holders of a shared lock usually finish by themselves, and one waiter would abort them all.
+		if b.resolveTime = min(b.resolveTime, now+resubscribeInterval); waiting.remainingCount == 1 {
+			b.resolveTime = now
+		}
 	}
 	w.resolveIfDue(b)
 }

@@ -11,8 +11,8 @@ import (
 // maxClaimWait keeps an abandoned lock from stopping the whole partition that its waiter has claimed.
 const maxClaimWait = 250 * time.Millisecond
 
-// claimTable prevents starvation. A hot counter or section always has some lock, so a request that
-// has been blocked twice claims its keys, and each later prepare of one waits once for it to finish.
+// claimTable prevents starvation. A hot counter or section always has some lock, so the earliest of the blocked
+// requests claims its keys, and a later prepare of one waits for it to finish, once before each execution.
 // Earlier prepares pass, so claims follow the same order as waits for locks, and close no cycle.
 // Only isEmpty is safe for concurrent use.
 type claimTable struct {
@@ -37,7 +37,7 @@ func (t *claimTable) addClaims(c *waitingCall, holders []*pb.LockHolder) {
 	txn := c.Request.Txn
 	for _, holder := range holders {
 		if txn.GetPhase() == nil { // No attempt for which the call waits may wait for the call.
-			c.priority = max(c.priority, holder.Attempt.PriorityMicros)
+			c.priority = max(c.priority, holder.Attempt.PriorityMicros+1)
 		}
 		if txn == nil {
 			t.addClaim(c, keys.Partition(holder.Participant.Key))
@@ -47,7 +47,7 @@ func (t *claimTable) addClaims(c *waitingCall, holders []*pb.LockHolder) {
 }
 
 func (t *claimTable) addClaim(c *waitingCall, name []byte) {
-	if t.claimants[string(name)] != nil {
+	if current := t.claimants[string(name)]; current != nil && compareCalls(current, c) <= 0 {
 		return
 	}
 	if t.claims[c] == nil {
@@ -57,12 +57,15 @@ func (t *claimTable) addClaim(c *waitingCall, name []byte) {
 	t.claimants[string(name)], t.claims[c].names = c, append(t.claims[c].names, string(name))
 }
 
-// findClaimant returns a call for which prepare must wait, or nil.
-func (t *claimTable) findClaimant(prepare *pb.TxnRequest) (claimant *waitingCall) {
-	visitKeys(prepare, func(key []byte) {
-		for _, c := range [...]*waitingCall{t.claimants[string(key)], t.claimants[string(keys.Partition(key))]} {
-			if c != nil && c.priority < prepare.Phase.Attempt.PriorityMicros {
-				claimant = c
+// findClaimant returns a call for which c must wait, or nil.
+func (t *claimTable) findClaimant(c *waitingCall) (claimant *waitingCall) {
+	if !isPrepare(c.Request) {
+		return nil
+	}
+	visitKeys(c.Request.Txn, func(key []byte) {
+		for _, other := range [...]*waitingCall{t.claimants[string(key)], t.claimants[string(keys.Partition(key))]} {
+			if other != nil && compareCalls(other, c) < 0 {
+				claimant = other
 			}
 		}
 	})
@@ -80,7 +83,9 @@ func (t *claimTable) removeClaimant(c *waitingCall) []*suspension {
 		return nil
 	}
 	for _, name := range removed.names {
-		delete(t.claimants, name)
+		if t.claimants[name] == c {
+			delete(t.claimants, name)
+		}
 	}
 	delete(t.claims, c)
 	t.count.Add(-1)

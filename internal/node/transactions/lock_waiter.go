@@ -23,6 +23,8 @@ type Call struct {
 	// Respond and HasRoom stand for Origin from then on.
 	Respond func(*pb.Response)
 	HasRoom func() bool
+	// ReportWait is called at most once, before Respond, when the request begins to wait.
+	ReportWait func()
 }
 
 // LockWaiter holds the requests that have met a lock on this node, and executes them again once it is gone.
@@ -50,8 +52,10 @@ type waitingCall struct {
 	suspension *suspension
 	// blockedCount is how often the request has met a lock.
 	blockedCount int
-	isCanceled   bool
-	cancelTimer  func()
+	// hasYielded is set once the request has waited for a claimant, until it is executed.
+	hasYielded  bool
+	isCanceled  bool
+	cancelTimer func()
 }
 
 // suspension is one wait of a call, which ends after remainingCount events.
@@ -64,13 +68,14 @@ func newLockWaiter(s *sender) *LockWaiter {
 	return &LockWaiter{sender: s, account: s.Queues.NewAccount(), blockers: map[holderKey]*blocker{}, prepares: map[holderKey]*waitingCall{}}
 }
 
-// TakeLockedCall takes the response of a call that has met a lock, and reports whether the waiter will answer it.
-func (w *LockWaiter) TakeLockedCall(call Call, locked *pb.Response) bool {
-	if call.Request.Txn.GetPhase().GetNoWait() || w.sender.hasSent(call.Origin) {
-		return false
-	}
+// CanWait reports whether a request that has met a lock goes to AddLockedCall. Otherwise origin gets the response.
+func (w *LockWaiter) CanWait(request *pb.Request, origin Responder) bool {
+	return !request.Txn.GetPhase().GetNoWait() && !w.sender.hasSent(origin)
+}
+
+// AddLockedCall takes the response of a call that has met a lock.
+func (w *LockWaiter) AddLockedCall(call Call, locked *pb.Response) {
 	w.sender.queue.Post(func() { w.receiveResponse(w.addCall(call), locked) })
-	return true
 }
 
 // TakeStep sees each step of two-phase commit before it is executed, and reports whether the waiter will answer it.
@@ -81,16 +86,7 @@ func (w *LockWaiter) TakeStep(call Call) bool {
 	if !isPrepare(call.Request) || w.claims.isEmpty() || w.sender.hasSent(call.Origin) {
 		return false
 	}
-	w.sender.queue.Post(func() {
-		waiting := w.addCall(call)
-		if claimant := w.claims.findClaimant(call.Request.Txn); claimant != nil {
-			held := []*suspension{waiting.suspend(1)}
-			w.claims.addFollower(claimant, held[0])
-			w.sender.postAfter(maxClaimWait, func() { w.resumeCalls(held) })
-		} else {
-			w.executeCall(waiting)
-		}
-	})
+	w.sender.queue.Post(func() { w.executeCall(w.addCall(call)) })
 	return true
 }
 
@@ -106,7 +102,7 @@ func (c *Call) getByteCount() int { return c.Request.EstimateBytes() + admission
 
 func (w *LockWaiter) addCall(call Call) *waitingCall {
 	c := &waitingCall{Call: call, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED, isCanceled: !w.account.HasRoom(0)}
-	c.priority = cmp.Or(call.Request.Txn.GetPhase().GetAttempt().GetPriorityMicros(), int64(w.sender.GetClusterTime()))
+	c.priority = cmp.Or(call.getAttempt().GetPriorityMicros(), int64(w.sender.GetClusterTime()))
 	c.cancelTimer = w.sender.postAfter(call.Deadline.GetExpiry()-w.sender.Runtime.Elapsed(), func() { w.cancelCall(c) })
 	if w.account.Add(c.getByteCount()); isPrepare(call.Request) {
 		w.prepares[getPrepareKey(call.Request.Txn)] = c
@@ -115,8 +111,18 @@ func (w *LockWaiter) addCall(call Call) *waitingCall {
 	return c
 }
 
+// compareCalls extends pb.TxnAttempt.ComparePriority to requests without an attempt.
+func compareCalls(a, b *waitingCall) int {
+	return cmp.Or(cmp.Compare(a.priority, b.priority), a.getAttempt().ID().Compare(b.getAttempt().ID()))
+}
+
+func (c *Call) getAttempt() *pb.TxnAttempt { return c.Request.Txn.GetPhase().GetAttempt() }
+
 func (c *waitingCall) suspend(eventCount int) *suspension {
-	c.suspension = &suspension{c, eventCount}
+	if c.ReportWait != nil {
+		c.ReportWait()
+	}
+	c.suspension, c.ReportWait = &suspension{c, eventCount}, nil
 	return c.suspension
 }
 
@@ -152,13 +158,21 @@ func (w *LockWaiter) resumeCalls(suspensions []*suspension) {
 			s.call.endSuspension()
 		}
 	}
-	slices.SortStableFunc(resumed, func(a, b *waitingCall) int { return cmp.Compare(a.priority, b.priority) })
+	slices.SortStableFunc(resumed, compareCalls)
 	for _, c := range resumed {
 		w.executeCall(c)
 	}
 }
 
 func (w *LockWaiter) executeCall(c *waitingCall) {
+	if claimant := w.claims.findClaimant(c); claimant != nil && !c.hasYielded {
+		held := []*suspension{c.suspend(1)}
+		w.claims.addFollower(claimant, held[0])
+		w.sender.postAfter(maxClaimWait, func() { w.resumeCalls(held) })
+		c.hasYielded = true
+		return
+	}
+	c.hasYielded = false
 	request := &pb.Request{RemainingMs: c.Deadline.GetRemainingMs(w.sender.Runtime.Elapsed())}
 	request.CopyOperation(c.Request)
 	w.sender.sendRequest(request, responseHandler{func(response *pb.Response) { w.receiveResponse(c, response) }, c.HasRoom})
@@ -172,7 +186,9 @@ func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
 	holders := response.Failure.LockHolders
 	if c.blockedCount++; c.blockedCount == 1 {
 		w.sender.counters.LockWaits.Add(1)
-	} else {
+	}
+	// Most requests need only one wait, and a claim delays others. An attempt, however, may hold locks meanwhile.
+	if c.blockedCount > 1 || c.Request.IsTxnStep() {
 		w.claims.addClaims(c, holders)
 	}
 	c.timeoutOutcome = max(c.timeoutOutcome, response.Outcome)

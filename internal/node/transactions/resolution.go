@@ -70,7 +70,6 @@ func (s *sender) finishDecision(decision *statepb.TxnDecision, done func(*pb.Res
 		case failed != nil:
 			done(failed)
 		default:
-			s.Runtime.HitFailpoint("txn.forget.before")
 			s.sendResolution(&pb.TxnResolution{Kind: pb.TxnResolution_KIND_FORGET, Attempt: decision.Attempt}, done)
 		}
 	}

@@ -37,7 +37,7 @@ type Options struct {
 	Execute func([]*pb.Request, Responder)
 	// GetClusterTime affects only how soon locks and decisions are removed, and who goes first.
 	GetClusterTime func() ids.Timestamp
-	// FindTable returns the table of the local replica that owns key, or nil.
+	// FindTable returns the table of the shard that owns key, or nil unless the node leads it.
 	FindTable func(key []byte) *txntable.Applied
 }
 

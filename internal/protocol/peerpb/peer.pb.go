@@ -1913,7 +1913,9 @@ type ForwardReply struct {
 	ClockMicros int64         `protobuf:"varint,4,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	Probe       *ForwardProbe `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The cost that the forward's flow may have in flight from now on.
-	Credit        uint32 `protobuf:"varint,30,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint32 `protobuf:"varint,30,opt,name=credit,proto3" json:"credit,omitempty"`
+	// These requests wait for locks, and take no credit from now on. Their responses follow.
+	WaitingIds    []uint32 `protobuf:"varint,50,rep,packed,name=waiting_ids,json=waitingIds,proto3" json:"waiting_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +1990,13 @@ func (x *ForwardReply) GetCredit() uint32 {
 		return x.Credit
 	}
 	return 0
+}
+
+func (x *ForwardReply) GetWaitingIds() []uint32 {
+	if x != nil {
+		return x.WaitingIds
+	}
+	return nil
 }
 
 // ForwardProbe tests the path of forwarded requests.
@@ -3265,14 +3274,16 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\x12\x19\n" +
 	"\bshard_id\x18\x1e \x01(\x04R\ashardId\x12$\n" +
 	"\x0ein_flight_cost\x18\x1f \x01(\rR\finFlightCost\x12#\n" +
-	"\roffered_count\x18  \x01(\rR\fofferedCount\"\xfa\x01\n" +
+	"\roffered_count\x18  \x01(\rR\fofferedCount\"\x9b\x02\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
 	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12!\n" +
 	"\fclock_micros\x18\x04 \x01(\x03R\vclockMicros\x123\n" +
 	"\x05probe\x18\x05 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12\x16\n" +
-	"\x06credit\x18\x1e \x01(\rR\x06credit\"\x82\x01\n" +
+	"\x06credit\x18\x1e \x01(\rR\x06credit\x12\x1f\n" +
+	"\vwaiting_ids\x182 \x03(\rR\n" +
+	"waitingIds\"\x82\x01\n" +
 	"\fForwardProbe\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x17\n" +

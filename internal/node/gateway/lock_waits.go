@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node/transactions"
+)
+
+// A request waits for a lock on the leader's node, which sees the release. If it kept its credit
+// meanwhile, the waiters of one key would hold back their whole flow, and with it the commit that frees them.
+
+// waitForLocks takes a response that names lock holders, and reports whether the call will get another.
+func (c *call) waitForLocks(locked *pb.Response) bool {
+	waiter := c.gateway.Transactions.LockWaiter
+	if !waiter.CanWait(c.request, c.responder) {
+		return false
+	}
+	waiter.AddLockedCall(c.detachFromBatch().describeForLockWaiter(), locked)
+	return true
+}
+
+func (c *call) describeForLockWaiter() transactions.Call {
+	described := transactions.Call{Request: c.request, Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom}
+	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
+		described.ReportWait = func() { collector.reportLockWait(c.request.Id) }
+	}
+	return described
+}
+
+// lockWaits has the IDs of those of a forward's requests that have met a lock.
+type lockWaits struct {
+	requestIDs    []uint32
+	reportedCount int
+}
+
+func (w *lockWaits) isWaiting(requestID uint64) bool {
+	return slices.Contains(w.requestIDs, uint32(requestID))
+}
+
+func (w *lockWaits) takeUnreported() (requestIDs []uint32) {
+	requestIDs, w.reportedCount = w.requestIDs[w.reportedCount:], len(w.requestIDs)
+	return requestIDs
+}
+
+func (c *replyCollector) reportLockWait(requestID uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lockWaits.requestIDs, c.remaining = append(c.lockWaits.requestIDs, uint32(requestID)), c.remaining-1
+	c.scheduleFlushLocked()
+}
+
+func (f *forward) markWaiting(requestIDs []uint32) {
+	for _, id := range requestIDs {
+		if f.isWaiting == nil {
+			f.isWaiting = make([]bool, len(f.calls))
+		}
+		if int(id) < len(f.calls) {
+			f.returnCreditOnce(int(id))
+			f.isWaiting[id] = true
+		}
+	}
+}
+
+func (f *forward) returnCreditOnce(index int) {
+	if f.isWaiting == nil || !f.isWaiting[index] {
+		f.returnCredit(f.calls[index])
+	}
+}

@@ -1,0 +1,317 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// The home is in a shard of its own. A split at splitKey separates the two participants.
+const (
+	homePartition, leftPartition, rightPartition = 1, 7, 12
+	// maxLockDelay is the promised bound on the wait for an abandoned lock.
+	maxLockDelay = 2 * time.Second
+)
+
+var homeSeat, leftSeat, rightSeat = FormatTxnKey(homePartition, "a"), FormatTxnKey(leftPartition, "a"), FormatTxnKey(rightPartition, "a")
+
+// txnScenario has s.leader lead every shard, so that each step of the coordinator, s.follower, crosses the network.
+type txnScenario struct{ *scenario }
+
+func withHomeShard(o *Options) { o.SplitKeys = [][]byte{[]byte(formatPartition(4))} }
+
+func newTxnScenario(s *scenario) txnScenario {
+	txnScenario{s}.gatherLeaders(s.leader)
+	return txnScenario{s}
+}
+
+func runTxnScenario(t *testing.T, script func(txnScenario)) {
+	runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withTransactions, withHomeShard, withUniformDisks)
+}
+
+func runTxnScenarios[V any](t *testing.T, variants map[string]V, script func(txnScenario, V)) {
+	runScenarios(t, variants, func(s *scenario, variant V) { script(newTxnScenario(s), variant) }, withTransactions, withHomeShard, withUniformDisks)
+}
+
+func (s txnScenario) gatherLeaders(m *Machine) {
+	for _, key := range []string{homeSeat, leftSeat, rightSeat} {
+		s.transferLeader(s.FindRoute(key).Shard.Id, m)
+	}
+	s.RunFor(20 * time.Millisecond)
+}
+
+func (s txnScenario) addNode() *Machine {
+	added := s.AddMachine()
+	added.MaxClusterVersion = s.leader.MaxClusterVersion
+	added.Start()
+	s.WaitUntil("the node has joined", added.IsRunning)
+	return added
+}
+
+func (s txnScenario) splitAt(partitionIndex int) {
+	s.waitForChildren(s.Split(formatPartition(partitionIndex), pb.Cut_CUT_LINK), s.Machines...)
+	s.gatherLeaders(s.leader)
+}
+
+// newCheckout takes seats, which must all be free.
+func newCheckout(buyer string, seats ...string) *pb.Request {
+	request := newWrite()
+	for _, seat := range seats {
+		addOperations(request, newPutIfAbsent(seat, buyer, 0))
+	}
+	return request
+}
+
+func addOperations(request *pb.Request, others ...*pb.Request) *pb.Request {
+	for _, other := range others {
+		request.Txn.Conditions = append(request.Txn.Conditions, other.Txn.Conditions...)
+		request.Txn.Mutations = append(request.Txn.Mutations, other.Txn.Mutations...)
+	}
+	return request
+}
+
+func newBoundedIncrement(partitionIndex int, limit int64) *pb.Request {
+	request := NewIncrement(FormatTxnKey(partitionIndex, "counter"))
+	request.Txn.Mutations[0].Max = &limit
+	return request
+}
+
+func newCheck(kind pb.Condition_Kind, key string) *pb.Request {
+	return &pb.Request{Txn: &pb.TxnRequest{Conditions: []*pb.Condition{{Kind: kind, Key: []byte(key)}}}}
+}
+
+func newFullCheckout() *pb.Request {
+	return addOperations(newCheckout("first", homeSeat, leftSeat, rightSeat), newBoundedIncrement(rightPartition, 10))
+}
+
+// sendTxn makes a single attempt through m, without a write ID.
+func (s txnScenario) sendTxn(m *Machine, request *pb.Request) *TxnOperation {
+	operation := s.TxnHistory.Begin(request)
+	m.Send(request, operation.Finish)
+	return operation
+}
+
+func (s txnScenario) requireOutcome(expected pb.Outcome, operation *TxnOperation) *pb.Response {
+	response := s.waitForResponse(&operation.Operation)
+	s.Equal(expected, response.Outcome, "%v", operation)
+	return response
+}
+
+func (s txnScenario) executeTxn(request *pb.Request) *pb.Response {
+	return s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, s.sendTxn(s.other, request))
+}
+
+func (s txnScenario) requireOwner(seat, expected string) {
+	s.Equal(expected, string(s.executeTxn(NewGet(seat)).Records[0].Value), seat)
+}
+
+// prepareTxn returns once the coordinator has all locks of request, and is suspended before its commit.
+func (s txnScenario) prepareTxn(request *pb.Request) (operation *TxnOperation, resume func()) {
+	resume = s.suspendTask(s.follower, "txn.commit.before", func() { operation = s.sendTxn(s.follower, request) })
+	return operation, resume
+}
+
+type stepMatcher func(*pb.Request) bool
+
+func matchPhase(kind pb.TxnPhase_Kind) stepMatcher {
+	return func(request *pb.Request) bool { return request.Txn.GetPhase().GetKind() == kind }
+}
+
+func matchResolution(kind pb.TxnResolution_Kind) stepMatcher {
+	return func(request *pb.Request) bool { return request.Resolution.GetKind() == kind }
+}
+
+func (matches stepMatcher) matchPacket(p *Packet) bool {
+	return slices.ContainsFunc(p.Message.Forward.GetRequests(), matches)
+}
+
+// holdStep returns once the given step of request is in the network.
+func (s txnScenario) holdStep(step stepMatcher, request *pb.Request) (*TxnOperation, *Filter) {
+	held := s.Network.Hold(func(p *Packet) bool { return p.From == s.follower && step.matchPacket(p) })
+	operation := s.sendTxn(s.follower, request)
+	s.WaitUntil("the step is sent", func() bool { return len(held.Packets) > 0 })
+	return operation, held
+}
+
+var txnSteps = map[string]stepMatcher{
+	"prepare": matchPhase(pb.TxnPhase_KIND_PREPARE), "commit": matchPhase(pb.TxnPhase_KIND_COMMIT),
+	"release": matchResolution(pb.TxnResolution_KIND_RELEASE), "forget": matchResolution(pb.TxnResolution_KIND_FORGET),
+}
+
+func TestTransactionSurvivesFaultAtEachStep(t *testing.T) {
+	variants := map[string]func(txnScenario){}
+	for faultName, injectFault := range map[string]func(txnScenario){
+		"coordinator": func(s txnScenario) { s.follower.Kill() },
+		"leader":      func(s txnScenario) { s.leader.Kill() },
+		"power":       func(s txnScenario) { s.rebootAll(); s.startAll() },
+		"splits":      func(s txnScenario) { s.splitAt(homePartition); s.splitAt(8) },
+		"backup": func(s txnScenario) {
+			backup, _ := s.other.StartBackup(2 * time.Millisecond)
+			s.WaitUntil("the backup is read", func() bool { return backup.IsRead })
+		},
+		"moves": func(s txnScenario) {
+			added := s.addNode()
+			for _, key := range []string{homeSeat, leftSeat} {
+				s.moveReplica(s.FindRoute(key).Shard.Id, s.other, added)
+			}
+			s.gatherLeaders(added)
+		},
+	} {
+		for stepName, step := range txnSteps {
+			variants[stepName+"/"+faultName] = func(s txnScenario) {
+				request := newFullCheckout()
+				request.Txn.IdempotencyKey = []byte("order")
+				operation, held := s.holdStep(step, request)
+				injectFault(s)
+				held.Release()
+				var retried *pb.Response
+				s.NewClient().retry(request, requestTimeout, func(response *pb.Response) { retried = response })
+				s.WaitUntil("the retry ends", func() bool { return retried != nil })
+				s.Equal(pb.Outcome_OUTCOME_APPLIED, retried.Outcome, "%v", retried)
+				operation.Finish(retried)
+			}
+		}
+	}
+	runTxnScenarios(t, variants, func(s txnScenario, script func(txnScenario)) { script(s) })
+}
+
+func TestAbortedAttemptDoesNotCommitInChildOfHome(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		first, resume := s.prepareTxn(newFullCheckout())
+		s.executeTxn(newCheckout("second", leftSeat))
+		s.splitAt(homePartition)
+		resume()
+		s.requireOutcome(pb.Outcome_OUTCOME_CONFLICT, first)
+	})
+}
+
+func TestAbortedAttemptDoesNotCommitOnceItsAbortIsForgotten(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		first, resume := s.prepareTxn(newFullCheckout())
+		s.executeTxn(newCheckout("second", leftSeat))
+		s.TxnHistory.waitUntilResolved()
+		resume()
+		s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, first)
+	})
+}
+
+func TestChildrenFinishCommitOfDeadCoordinator(t *testing.T) {
+	runTxnScenarios(t, map[string]bool{"by a reader": true, "by the sweeper": false}, func(s txnScenario, hasReader bool) {
+		operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+		s.follower.Kill()
+		s.follower.Start()
+		s.splitAt(homePartition)
+		s.splitAt(8)
+		s.Positive(s.leader.Node().GetTxnStats().LockCount)
+		if !hasReader {
+			s.TxnHistory.waitUntilResolved()
+		}
+		s.requireOwner(leftSeat, "first")
+		s.requireOwner(rightSeat, "first")
+	})
+}
+
+func TestDecisionOutlastsUnreachableParticipant(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		s.transferLeader(s.parentID, s.other)
+		// Neither shard's sweeper gets an answer from the other shard.
+		dropped := s.Network.Drop(func(p *Packet) bool {
+			return txnSteps["release"].matchPacket(p) || matchResolution(pb.TxnResolution_KIND_DECIDE).matchPacket(p)
+		})
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, s.sendTxn(s.follower, newFullCheckout()))
+		s.RunFor(3 * pb.TxnAttemptLifetime)
+		s.Positive(s.other.Node().GetTxnStats().LockCount)
+		dropped.Release()
+		s.RunFor(pb.TxnAttemptLifetime)
+		s.requireOwner(rightSeat, "first")
+	})
+}
+
+func TestRepeatedPrepareIsNotCommittedAgainInChild(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		var prepare *Packet
+		s.Network.Drop(func(p *Packet) bool {
+			if txnSteps["prepare"].matchPacket(p) {
+				prepare = p
+			}
+			return false
+		})
+		s.holdStep(txnSteps["forget"], addOperations(newCheckout("first", homeSeat), newBoundedIncrement(rightPartition, 10)))
+		s.splitAt(8)
+		s.Network.Deliver(prepare)
+		s.WaitUntil("the prepare locks again", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
+		s.Equal(1, s.leader.Node().GetTxnStats().DecisionCount)
+		s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
+	})
+}
+
+func TestPrepareAfterAbortDoesNotLockForever(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		operation, held := s.holdStep(txnSteps["prepare"], newFullCheckout())
+		s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, operation)
+		s.RunFor(100 * time.Millisecond)
+		held.Release()
+		s.WaitUntil("the late prepare locks", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
+		s.TxnHistory.waitUntilResolved()
+		s.requireOwner(rightSeat, "")
+	})
+}
+
+func TestLostReplyToCommitIsNeverDefiniteFailure(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		operation, resume := s.prepareTxn(newFullCheckout())
+		lost := s.Network.Drop(func(p *Packet) bool { return p.From == s.leader && len(p.Message.ForwardReply.GetResponses()) > 0 })
+		resume()
+		s.WaitUntil("the home has committed", func() bool { return len(lost.Packets) > 0 })
+		s.leader.Kill()
+		s.requireOutcome(pb.Outcome_OUTCOME_UNKNOWN, operation)
+		s.requireOwner(rightSeat, "first")
+	})
+}
+
+func TestReadAfterDeadlineSettlesUnknownTransaction(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		request := newFullCheckout()
+		request.Txn.WriteId = s.NewClient().NewWriteID(100 * time.Millisecond)
+		operation, resume := s.prepareTxn(request)
+		s.RunFor(100*time.Millisecond + pb.SettleDelay)
+		s.requireOwner(homeSeat, "")
+		resume()
+		s.Equal(pb.Failure_REASON_DEADLINE_PASSED, s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, operation).Failure.Reason)
+	})
+}
+
+func TestTwoCoordinatorsOfOneWriteCommitOnce(t *testing.T) {
+	runTxnScenarios(t, nameVariants("write ID", "idempotency key"), func(s txnScenario, identity string) {
+		request := addOperations(newCheckout("first", homeSeat), newBoundedIncrement(rightPartition, 10))
+		if request.Txn.IdempotencyKey = []byte("order"); identity == "write ID" {
+			request.Txn.IdempotencyKey, request.Txn.WriteId = nil, s.NewClient().NewWriteID(requestTimeout)
+		}
+		operation := s.TxnHistory.Begin(request)
+		// Without the exclusive lock of the second marker, both attempts can prepare.
+		request.Txn.Mutations, operation.markerKeys = request.Txn.Mutations[:3], operation.markerKeys[:1]
+		var responses []*pb.Response
+		record := func(response *pb.Response) { responses = append(responses, response); operation.Finish(response) }
+		resume := s.suspendTask(s.follower, "txn.commit.before", func() { s.follower.Send(request, record) })
+		s.other.Send(request, record)
+		s.WaitUntil("the second attempt ends", func() bool { return len(responses) == 1 })
+		resume()
+		s.WaitUntil("the first attempt ends", func() bool { return len(responses) == 2 })
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, responses[1].Outcome)
+		s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
+	})
+}
+
+func TestNodeRefusesStepFromClient(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		attempt, prepare := &pb.TxnAttempt{Home: []byte(homeSeat)}, NewPut(leftSeat, "forged")
+		prepare.Txn.Phase = &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, Attempt: attempt}
+		for _, request := range []*pb.Request{prepare, {Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}}} {
+			s.Contains(fmt.Sprint(s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, s.sendTxn(s.leader, request))), "only nodes may send")
+		}
+	})
+}
