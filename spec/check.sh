@@ -61,3 +61,13 @@ expect_violation TRUNCATE_PENDING_LOG no_lost_replica
 expect_violation DELETE_BEFORE_SYNC no_lost_replica
 expect_violation REBUILD_ONE_GENERATION lineage_ends
 expect_violation ABANDON_ONE_GENERATION lineage_ends
+
+verify_model transactions.pml
+expect_violation ABORT_NOT_LOGGED 'whole_reads|whole_backups'
+expect_violation ABORT_FORGOTTEN_EARLY 'whole_reads|whole_backups'
+expect_violation COMMIT_FORGOTTEN_EARLY 'whole_reads|whole_backups'
+expect_violation NO_VERSION_CHECK 'exactly_once|whole_backups'
+expect_violation NO_STORED_RESULT exactly_once
+expect_violation SPLIT_DROPS_DECISIONS 'whole_reads|whole_backups'
+expect_violation SPLIT_DROPS_INTENTS whole_reads
+expect_violation NO_SWEEPER all_reclaimed
