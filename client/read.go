@@ -139,8 +139,19 @@ func (c *Client) readPage(ctx context.Context, request *pb.ScanRequest, limit in
 // It reads about 64 MiB of a partition before it yields the first record. Within
 // that, it starts again if the snapshot is lost; later, it may yield ErrSnapshotLost.
 func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, error] {
+	return c.scanRecords(ctx, start, end, false)
+}
+
+// ScanKeys is Scan without the records' values.
+func (c *Client) ScanKeys(ctx context.Context, start, end string) iter.Seq2[Record, error] {
+	return c.scanRecords(ctx, start, end, true)
+}
+
+func (c *Client) scanRecords(ctx context.Context, start, end string, keysOnly bool) iter.Seq2[Record, error] {
 	readPage := func(position partitionread.Position, limit int) ([]Record, partitionread.Position, error) {
-		page, err := c.ScanSnapshotPage(ctx, position.Start, end, position.Cursor, limit)
+		page, err := c.readPage(ctx, &pb.ScanRequest{
+			Start: []byte(position.Start), End: []byte(end), PinSnapshot: true, Cursor: []byte(position.Cursor), KeysOnly: keysOnly,
+		}, limit)
 		return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
 	}
 	return func(yield func(Record, error) bool) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -51,6 +52,16 @@ func TestDataCommands(t *testing.T) {
 		require.Equal(t, strings.Join(lines, ""), run(t, "scan", "scan/").RequireSuccess(t))
 		require.Equal(t, strings.Join(lines[:3], ""), run(t, "scan", "--prefix", "scan/", "--limit", "3").RequireSuccess(t))
 		require.Equal(t, strings.Join(lines[1:3], ""), run(t, "scan", "--start", "scan/aa", "--end", "scan/e").RequireSuccess(t))
+		require.Equal(t, "\"scan/a\"\n\"scan/aa\"\n\"scan/d\"\n", run(t, "scan", "scan/", "--keys-only", "--limit", "3").RequireSuccess(t))
+		keyLine := run(t, "scan", "scan/e", "--keys-only", "-o", "json").RequireSuccess(t)
+		require.Regexp(t, `^{"key":"scan/e","version":\d+}\n$`, keyLine)
+		require.NotZero(t, run(t, "import", writeFile(t, keyLine)).ExitCode, "an import of that line would erase the value")
+		page, err := pb.NewKVClient(cluster.Admin()).Scan(t.Context(), &pb.ScanRequest{Start: []byte("scan/"), End: []byte("scan0"), KeysOnly: true})
+		require.NoError(t, err)
+		require.Len(t, page.Records, len(lines))
+		for _, record := range page.Records {
+			require.True(t, record.Version != 0 && len(record.Value) == 0, "%v", record)
+		}
 		partial := run(t, "get", "scan/e", "scan/c", "scan/a")
 		partial.RequireFailure(t, exitNotFound, `"scan/c"`)
 		require.Equal(t, lines[3]+lines[0], partial.Stdout)

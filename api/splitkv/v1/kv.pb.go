@@ -815,7 +815,9 @@ type ScanRequest struct {
 	PinSnapshot bool `protobuf:"varint,4,opt,name=pin_snapshot,json=pinSnapshot,proto3" json:"pin_snapshot,omitempty"`
 	// The cursor of the page whose next_start is start. The rest of that partition is then read
 	// from the same snapshot, so it is not current. It implies pin_snapshot.
-	Cursor        []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Return the records without their values.
+	KeysOnly      bool `protobuf:"varint,70,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +885,13 @@ func (x *ScanRequest) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -3690,13 +3699,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
 	"snapshotId\"@\n" +
 	"\x10BatchGetResponse\x12,\n" +
-	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\x86\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xa3\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
 	"\fpin_snapshot\x18\x04 \x01(\bR\vpinSnapshot\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xa0\x01\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x1b\n" +
+	"\tkeys_only\x18F \x01(\bR\bkeysOnly\"\xa0\x01\n" +
 	"\fScanResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +

@@ -151,7 +151,9 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 	partial := &partialResult{caller: getCaller(ctx).connection}
 	defer partial.release()
 	for range maxScanPageReads {
-		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: request.Limit, PinSnapshot: pinsSnapshot, Cursor: page.Cursor}
+		scan := &pb.ScanRequest{
+			Start: page.NextStart, End: request.End, Limit: request.Limit, PinSnapshot: pinsSnapshot, Cursor: page.Cursor, KeysOnly: request.KeysOnly,
+		}
 		if len(page.Records) > 0 {
 			scan.Limit, scan.PinSnapshot = uint32(limit-len(page.Records)), false
 		}

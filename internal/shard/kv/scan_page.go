@@ -23,6 +23,7 @@ func getScanCost(key []byte, stored record) int {
 type scanPage struct {
 	// The page ends between partitions from targetCount records on, and never exceeds maxCount.
 	targetCount, maxCount int
+	omitsValues           bool
 
 	records                 []*pb.Record
 	byteCount, skippedCount int
@@ -40,6 +41,7 @@ type scanPage struct {
 func newScanPage(request *pb.ScanRequest) *scanPage {
 	return &scanPage{
 		targetCount: int(cmp.Or(request.Limit, pb.DefaultScanLimit)), maxCount: int(cmp.Or(request.Limit, pb.MaxScanLimit)),
+		omitsValues: request.KeysOnly,
 	}
 }
 
@@ -61,6 +63,9 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 	case isFull:
 		p.nextStart = bytes.Clone(key)
 	case stored.isPresent():
+		if p.omitsValues { // The store has read the value anyway.
+			p.skippedCount, stored.value = p.skippedCount+getScanCost(nil, stored)-1, nil
+		}
 		p.records = append(p.records, p.copyRecord(key, stored))
 		p.byteCount += len(key) + len(stored.value)
 	default:

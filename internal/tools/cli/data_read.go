@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -66,6 +67,7 @@ Each partition is one snapshot; the whole scan is not.`,
 	}
 	selection := addRangeFlags(command)
 	limit := command.Flags().Uint32("limit", 0, "the most records to print; 0 means all")
+	keysOnly := command.Flags().Bool("keys-only", false, "read and print no values")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) > 0 {
 			if selection.prefix != "" {
@@ -79,6 +81,9 @@ Each partition is one snapshot; the whole scan is not.`,
 		}
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
 			output := bufio.NewWriter(command.OutOrStdout())
+			if *keysOnly {
+				return cmp.Or(options.printKeys(output, store.ScanKeys(command.Context(), string(span.Start), string(span.End)), int(*limit)), output.Flush())
+			}
 			for position, remaining := (partitionread.Position{Start: string(span.Start)}), int(*limit); ; {
 				records, next, err := readRecords(command.Context(), store, position, string(span.End), max(remaining, 0))
 				for _, record := range records {
@@ -118,4 +123,21 @@ func (o *globalOptions) printRecord(output *bufio.Writer, record client.Record) 
 	line := append(appendQuoted(output.AvailableBuffer(), []byte(record.Key)), '\t')
 	_, err := output.Write(append(appendQuoted(line, record.Value), '\n'))
 	return err
+}
+
+// printKeys prints at most limit records without their values, or all if limit is zero.
+func (o *globalOptions) printKeys(output *bufio.Writer, records iter.Seq2[client.Record, error], limit int) error {
+	for record, err := range records {
+		switch {
+		case err != nil:
+		case o.output == outputJSON:
+			err = recordjson.WriteKeyLine(output, record)
+		default:
+			_, err = output.Write(append(appendQuoted(output.AvailableBuffer(), []byte(record.Key)), '\n'))
+		}
+		if limit--; err != nil || limit == 0 {
+			return err
+		}
+	}
+	return nil
 }

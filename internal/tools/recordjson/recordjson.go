@@ -76,9 +76,21 @@ func NewRecord(record client.Record) Record {
 
 // WriteLine writes record as one line, and returns the line's length.
 func WriteLine(output io.Writer, record client.Record) (int, error) {
-	line, err := json.Marshal(NewRecord(record))
+	return writeEncoded(output, record.Key, NewRecord(record))
+}
+
+// WriteKeyLine is WriteLine without a value field, so that an import refuses the line.
+func WriteKeyLine(output io.Writer, record client.Record) error {
+	encoded := NewRecord(record)
+	encoded.Value, encoded.ValueBase64 = nil, nil
+	_, err := writeEncoded(output, record.Key, encoded)
+	return err
+}
+
+func writeEncoded(output io.Writer, key string, encoded any) (int, error) {
+	line, err := json.Marshal(encoded)
 	if err != nil {
-		return 0, fmt.Errorf("encode key %.100q: %w", record.Key, err)
+		return 0, fmt.Errorf("encode key %.100q: %w", key, err)
 	}
 	return output.Write(append(line, '\n'))
 }
