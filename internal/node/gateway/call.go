@@ -49,6 +49,8 @@ type call struct {
 	creditWait time.Duration
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
+	// hasTriedFollower is set once the local follower has been given the call.
+	hasTriedFollower bool
 	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.
 	mustReturn bool
 	isDetached bool

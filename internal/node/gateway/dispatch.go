@@ -64,6 +64,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			return
 		}
 		local.ExpectHeartbeat()
+		calls = g.submitFollowerReads(local, route, calls)
 	}
 	// A member that knows no leader expects one soon; a frozen parent expects its children.
 	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self) != nil

@@ -76,7 +76,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // In the order of an attempt.
@@ -136,7 +136,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -472,18 +472,20 @@ func (x *MessageBatch) GetIsAcknowledgement() bool {
 
 // ReplicaMessage passes between two replicas of a shard. One body field is set.
 type ReplicaMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	FromReplicaId uint64                 `protobuf:"varint,2,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
-	ToReplicaId   uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
-	Raft          *Raft                  `protobuf:"bytes,4,opt,name=raft,proto3" json:"raft,omitempty"`
-	SplitReport   *SplitReport           `protobuf:"bytes,5,opt,name=split_report,json=splitReport,proto3" json:"split_report,omitempty"`
-	RecoveryQuery *RecoveryQuery         `protobuf:"bytes,6,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
-	RecoveryReply *RecoveryReply         `protobuf:"bytes,7,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
-	Absence       *Absence               `protobuf:"bytes,8,opt,name=absence,proto3" json:"absence,omitempty"`
-	SeedReport    *SeedReport            `protobuf:"bytes,15,opt,name=seed_report,json=seedReport,proto3" json:"seed_report,omitempty"`
-	Wake          *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
-	CommitHint    *CommitHint            `protobuf:"bytes,16,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ShardId        uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	FromReplicaId  uint64                 `protobuf:"varint,2,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
+	ToReplicaId    uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
+	Raft           *Raft                  `protobuf:"bytes,4,opt,name=raft,proto3" json:"raft,omitempty"`
+	SplitReport    *SplitReport           `protobuf:"bytes,5,opt,name=split_report,json=splitReport,proto3" json:"split_report,omitempty"`
+	RecoveryQuery  *RecoveryQuery         `protobuf:"bytes,6,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
+	RecoveryReply  *RecoveryReply         `protobuf:"bytes,7,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
+	Absence        *Absence               `protobuf:"bytes,8,opt,name=absence,proto3" json:"absence,omitempty"`
+	SeedReport     *SeedReport            `protobuf:"bytes,15,opt,name=seed_report,json=seedReport,proto3" json:"seed_report,omitempty"`
+	Wake           *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
+	CommitHint     *CommitHint            `protobuf:"bytes,16,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
+	ReadIndexQuery *ReadIndexQuery        `protobuf:"bytes,70,opt,name=read_index_query,json=readIndexQuery,proto3" json:"read_index_query,omitempty"`
+	ReadIndexReply *ReadIndexReply        `protobuf:"bytes,71,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
 	// On an append, the entry that precedes its entries. On votes and recovery messages, the sender's last entry.
 	EntryChecksum *EntryChecksum `protobuf:"bytes,100,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
 	// The sender dropped a message, because its own entry, in entry_checksum, has other data.
@@ -599,6 +601,20 @@ func (x *ReplicaMessage) GetCommitHint() *CommitHint {
 	return nil
 }
 
+func (x *ReplicaMessage) GetReadIndexQuery() *ReadIndexQuery {
+	if x != nil {
+		return x.ReadIndexQuery
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetReadIndexReply() *ReadIndexReply {
+	if x != nil {
+		return x.ReadIndexReply
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetEntryChecksum() *EntryChecksum {
 	if x != nil {
 		return x.EntryChecksum
@@ -683,6 +699,121 @@ func (x *EntryChecksum) GetIsTruncated() bool {
 	return false
 }
 
+// ReadIndexQuery asks the leader how a follower may serve the reads that it has received so far.
+type ReadIndexQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexQuery) Reset() {
+	*x = ReadIndexQuery{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexQuery) ProtoMessage() {}
+
+func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexQuery.ProtoReflect.Descriptor instead.
+func (*ReadIndexQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadIndexQuery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type ReadIndexReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The committed entry that the follower must first apply.
+	Term  uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// A record that expires by this time must not be served as present.
+	ReadTimeMicros int64 `protobuf:"varint,4,opt,name=read_time_micros,json=readTimeMicros,proto3" json:"read_time_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadIndexReply) Reset() {
+	*x = ReadIndexReply{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexReply) ProtoMessage() {}
+
+func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
+func (*ReadIndexReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadIndexReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReadIndexReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadIndexReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadIndexReply) GetReadTimeMicros() int64 {
+	if x != nil {
+		return x.ReadTimeMicros
+	}
+	return 0
+}
+
 // CommitHint names a committed entry, for a member that has no leader to learn that from.
 type CommitHint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -694,7 +825,7 @@ type CommitHint struct {
 
 func (x *CommitHint) Reset() {
 	*x = CommitHint{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +837,7 @@ func (x *CommitHint) String() string {
 func (*CommitHint) ProtoMessage() {}
 
 func (x *CommitHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +850,7 @@ func (x *CommitHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHint.ProtoReflect.Descriptor instead.
 func (*CommitHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitHint) GetTerm() uint64 {
@@ -767,7 +898,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +910,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +923,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Raft) GetType() int32 {
@@ -920,7 +1051,7 @@ type MemberHold struct {
 
 func (x *MemberHold) Reset() {
 	*x = MemberHold{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1063,7 @@ func (x *MemberHold) String() string {
 func (*MemberHold) ProtoMessage() {}
 
 func (x *MemberHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1076,7 @@ func (x *MemberHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberHold.ProtoReflect.Descriptor instead.
 func (*MemberHold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberHold) GetReplicaId() uint64 {
@@ -981,7 +1112,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1124,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1137,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1049,7 +1180,7 @@ type SplitReport struct {
 
 func (x *SplitReport) Reset() {
 	*x = SplitReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1192,7 @@ func (x *SplitReport) String() string {
 func (*SplitReport) ProtoMessage() {}
 
 func (x *SplitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1205,7 @@ func (x *SplitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReport.ProtoReflect.Descriptor instead.
 func (*SplitReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitReport) GetSplitId() uint64 {
@@ -1109,7 +1240,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1252,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1265,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -1171,7 +1302,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1314,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1327,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1268,7 +1399,7 @@ type DescriptorExchange struct {
 
 func (x *DescriptorExchange) Reset() {
 	*x = DescriptorExchange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1411,7 @@ func (x *DescriptorExchange) String() string {
 func (*DescriptorExchange) ProtoMessage() {}
 
 func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1424,7 @@ func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
 func (*DescriptorExchange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescriptorExchange) GetShardId() uint64 {
@@ -1328,7 +1459,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1471,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1484,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Wake) GetResignedTerm() uint64 {
@@ -1373,7 +1504,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1516,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1529,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -1445,7 +1576,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1588,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1601,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1602,7 +1733,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1745,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1758,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -1692,7 +1823,7 @@ type LinkSample struct {
 
 func (x *LinkSample) Reset() {
 	*x = LinkSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1835,7 @@ func (x *LinkSample) String() string {
 func (*LinkSample) ProtoMessage() {}
 
 func (x *LinkSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1848,7 @@ func (x *LinkSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
 func (*LinkSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkSample) GetNodeId() uint64 {
@@ -1799,7 +1930,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1942,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1955,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -1922,7 +2053,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2065,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2078,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -2016,7 +2147,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2159,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2172,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -2093,7 +2224,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2236,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2249,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -2267,7 +2398,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2410,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2423,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -2315,7 +2446,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2458,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2471,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2399,7 +2530,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2542,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2555,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -2481,7 +2612,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2624,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2637,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -2583,7 +2714,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2726,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2739,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -2697,7 +2828,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2840,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2853,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2770,7 +2901,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2913,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2926,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2824,7 +2955,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2967,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2980,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2883,7 +3014,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3026,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3039,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2941,7 +3072,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3084,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3097,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -3043,7 +3174,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3186,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3199,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3129,7 +3260,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xb4\x05\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xca\x06\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3143,7 +3274,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"seedReport\x12)\n" +
 	"\x04wake\x18\f \x01(\v2\x15.splitkv.peer.v1.WakeR\x04wake\x12<\n" +
 	"\vcommit_hint\x18\x10 \x01(\v2\x1b.splitkv.peer.v1.CommitHintR\n" +
-	"commitHint\x12E\n" +
+	"commitHint\x12I\n" +
+	"\x10read_index_query\x18F \x01(\v2\x1f.splitkv.peer.v1.ReadIndexQueryR\x0ereadIndexQuery\x12I\n" +
+	"\x10read_index_reply\x18G \x01(\v2\x1f.splitkv.peer.v1.ReadIndexReplyR\x0ereadIndexReply\x12E\n" +
 	"\x0eentry_checksum\x18d \x01(\v2\x1e.splitkv.peer.v1.EntryChecksumR\rentryChecksum\x12\x1f\n" +
 	"\vis_conflict\x18e \x01(\bR\n" +
 	"isConflict\"x\n" +
@@ -3151,7 +3284,14 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"6\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\" \n" +
+	"\x0eReadIndexQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"t\n" +
+	"\x0eReadIndexReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
+	"\x10read_time_micros\x18\x04 \x01(\x03R\x0ereadTimeMicros\"6\n" +
 	"\n" +
 	"CommitHint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -3400,7 +3540,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -3409,101 +3549,105 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),          // 4: splitkv.peer.v1.MessageBatch
 	(*ReplicaMessage)(nil),        // 5: splitkv.peer.v1.ReplicaMessage
 	(*EntryChecksum)(nil),         // 6: splitkv.peer.v1.EntryChecksum
-	(*CommitHint)(nil),            // 7: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 8: splitkv.peer.v1.Raft
-	(*MemberHold)(nil),            // 9: splitkv.peer.v1.MemberHold
-	(*Entry)(nil),                 // 10: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 11: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 12: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 13: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 14: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 15: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 16: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 17: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 18: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 19: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 20: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 21: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 22: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 23: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 24: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 25: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 26: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 27: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 28: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 29: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 30: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 31: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 32: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 33: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 34: splitkv.peer.v1.TxnCommit
-	(*v1.SplitProgress)(nil),      // 35: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 36: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 37: splitkv.v1.Request
-	(*v1.Response)(nil),           // 38: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 39: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 40: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 41: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 42: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 43: splitkv.v1.GetNodeResponse
+	(*ReadIndexQuery)(nil),        // 7: splitkv.peer.v1.ReadIndexQuery
+	(*ReadIndexReply)(nil),        // 8: splitkv.peer.v1.ReadIndexReply
+	(*CommitHint)(nil),            // 9: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 10: splitkv.peer.v1.Raft
+	(*MemberHold)(nil),            // 11: splitkv.peer.v1.MemberHold
+	(*Entry)(nil),                 // 12: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 13: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 14: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 15: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 16: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 17: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 18: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 19: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 20: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 21: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 22: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 23: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 24: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 25: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 26: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 27: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 28: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 29: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 30: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 31: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 32: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 33: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 34: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 35: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 36: splitkv.peer.v1.TxnCommit
+	(*v1.SplitProgress)(nil),      // 37: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 38: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 39: splitkv.v1.Request
+	(*v1.Response)(nil),           // 40: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 41: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 42: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 43: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 44: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 45: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
-	17, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	19, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
 	5,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	17, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	14, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	14, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	33, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	20, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	21, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	27, // 9: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	19, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	16, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	16, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	35, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	22, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	23, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	29, // 9: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	2,  // 10: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	8,  // 11: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	11, // 12: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	12, // 13: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	13, // 14: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	16, // 15: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	29, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	15, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	7,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	6,  // 19: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	10, // 20: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	9,  // 21: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	35, // 22: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	36, // 23: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	36, // 24: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	36, // 25: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 26: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	18, // 27: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	19, // 28: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	37, // 29: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	23, // 30: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	22, // 31: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	38, // 32: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	26, // 33: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	22, // 34: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	24, // 35: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	39, // 36: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	25, // 37: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	40, // 38: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	41, // 39: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	42, // 40: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	43, // 41: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	28, // 42: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	31, // 43: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	31, // 44: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	32, // 45: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	36, // 46: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	30, // 47: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 48: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	41, // 49: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	34, // 50: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	10, // 11: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	13, // 12: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	14, // 13: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	15, // 14: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	18, // 15: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	31, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	17, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	9,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	7,  // 19: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	8,  // 20: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	6,  // 21: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	12, // 22: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	11, // 23: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	37, // 24: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	38, // 25: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	38, // 26: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	38, // 27: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 28: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	20, // 29: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	21, // 30: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	39, // 31: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	25, // 32: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	24, // 33: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	40, // 34: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	28, // 35: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	24, // 36: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	26, // 37: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	41, // 38: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	27, // 39: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	42, // 40: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	43, // 41: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	44, // 42: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	45, // 43: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	30, // 44: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	33, // 45: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	33, // 46: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	34, // 47: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	38, // 48: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	32, // 49: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 50: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	43, // 51: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	36, // 52: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3511,7 +3655,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[21].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[23].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -3527,7 +3671,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,18 @@ func (g *Group) LearnCommit(committed ids.EntryID) {
 	}
 }
 
+// AdvanceCommit takes an entry that a leader has committed, and has no effect unless
+// the log holds that entry. It requires that the Group has no Output.
+func (g *Group) AdvanceCommit(committed ids.EntryID) {
+	leaderID := g.output.LeaderID
+	if term, err := g.storage.Term(uint64(committed.Index)); err == nil && ids.Term(term) == committed.Term &&
+		committed.Index > g.output.Commit && leaderID != 0 && leaderID != g.id {
+		g.step(&raftpb.Message{
+			Type: new(raftpb.MsgHeartbeat), From: new(uint64(leaderID)), Term: new(uint64(g.output.Term)), Commit: new(uint64(committed.Index)),
+		})
+	}
+}
+
 // listChanges returns the indexes of the configuration changes in (after, through].
 func (s *storage) listChanges(after, through ids.Index) (indexes []ids.Index) {
 	for after < through {

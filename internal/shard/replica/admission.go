@@ -4,6 +4,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/leadership"
+	"github.com/finchline/splitkv/internal/shard/reads"
 )
 
 // callTimeout bounds the wait of a call for a majority.
@@ -32,25 +33,19 @@ func (l *leader) createQueues() {
 	pool := l.shared.Budget.Queues
 	l.clockGate.waiting, l.clockGate.disputed = admission.NewQueue[Call](pool), admission.NewQueue[Call](pool)
 	l.writes.queue = admission.NewWriteQueue[Call](pool)
-	l.reads.unconfirmed, l.writes.account = admission.NewQueue[Call](pool), l.shared.Budget.UnappliedEntries.NewAccount()
-	for class := range l.reads.classes {
-		l.reads.classes[class].queue = admission.NewQueue[Call](pool)
-	}
+	l.writes.account = l.shared.Budget.UnappliedEntries.NewAccount()
+	l.reads.Rounds, l.reads.readExecutor = reads.NewRounds[Call](pool), newReadExecutor(l.replica, true, l.reads.finishJob)
 }
 
 // updateAdmission precedes each batch of calls, and follows each change of the queues.
 func (l *leader) updateAdmission() {
 	executingCount, arrival := l.writes.GetExecuting(l.now)
 	l.writes.queue.Update(executingCount, l.now-arrival, l.now)
-	// The wait for one round trip is not overload.
-	if l.reads.unconfirmed.Len() <= maxRoundCalls {
-		l.reads.unconfirmed.Pause(l.now)
-	}
 	for _, queue := range []*admission.Queue[Call]{l.clockGate.waiting, l.clockGate.disputed} {
 		queue.Pause(l.now)
 		queue.Update(l.now)
 	}
-	l.reads.unconfirmed.Update(l.now)
+	l.reads.UpdateAdmission(l.now)
 }
 
 func (l *leader) countRejections(count int) {

@@ -9,10 +9,12 @@ import (
 // Counters are cumulative over a node's replicas.
 type Counters struct {
 	AppliedWrites, Conflicts, Reads, Rejections atomic.Int64
-	Proposals, Campaigns, TermsLed              atomic.Int64
-	LearnerAppends, DroppedLogHolds             atomic.Int64
-	CompletedSplits, AbortedSplits              atomic.Int64
-	PeakBufferMemoryBytes, PeakBufferDiskBytes  atomic.Int64
+	// FollowerReads is the part of Reads that followers have served.
+	FollowerReads                              atomic.Int64
+	Proposals, Campaigns, TermsLed             atomic.Int64
+	LearnerAppends, DroppedLogHolds            atomic.Int64
+	CompletedSplits, AbortedSplits             atomic.Int64
+	PeakBufferMemoryBytes, PeakBufferDiskBytes atomic.Int64
 	// CutoverPauses run from a parent's commit entry until a child's first leader evaluates.
 	CutoverPauses histogram.Durations
 }

@@ -96,8 +96,8 @@ func (f *Fence) Release(done func(pause time.Duration, err error)) {
 		case f.hasExpired:
 			done(0, ErrFenceExpired)
 		default:
-			l.reads.addBarrier(func(isConfirmed bool) {
-				if isConfirmed {
+			l.reads.AddBarrier(func(index ids.Index) {
+				if index != 0 {
 					done(f.duration, nil)
 				} else {
 					done(0, errFenceLeaderChanged)

@@ -97,7 +97,7 @@ func (g *group) processReady() {
 		}
 		if l := g.replica.leader; l != nil && l.term == g.term {
 			for _, read := range output.Reads {
-				l.reads.confirm(read)
+				l.reads.Confirm(read.ID, read.Index)
 			}
 		}
 	}

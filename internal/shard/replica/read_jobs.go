@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
@@ -56,7 +57,7 @@ func getReadClass(call Call) readClass {
 	return costlyReads
 }
 
-// confirmedReads holds one class of a leader's reads from their confirmation on.
+// confirmedReads holds one class of a replica's reads from their confirmation on.
 type confirmedReads struct {
 	queue    *admission.Queue[Call]
 	flow     admission.Flow
@@ -69,31 +70,80 @@ type readJob struct {
 	store   *storage.Store
 	txns    *txntable.Applied
 	reader  kv.Reader
+	class   readClass
+	// Without mayPin, a read that needs a pinned snapshot sets hasRefusedPin, and counts as due.
+	mayPin, hasRefusedPin bool
 	// These are left for the Raft queue to end.
 	due, expired, failed     []Call
 	servedCount, servedBytes int
 }
 
-// startJobs keeps the class's scheduler supplied.
-func (p *readPipeline) startJobs(class readClass) {
-	l, reads := p.leader, &p.classes[class]
-	var now ids.Timestamp
-	for reads.queue.Len() > 0 && reads.jobCount < l.shared.ReadSchedulers[class].GetJobLimit() {
-		if now == 0 {
-			now = l.shared.Peers.GetReadTime(l.replica.applied.Shard)
-		}
-		calls, _, expired := reads.queue.Pop(jobCallCounts[class], maxJobBytes, l.now)
-		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) > 0 {
-			p.startJob(calls, now)
-		}
+// readExecutor runs the confirmed reads of a leader or a follower.
+type readExecutor struct {
+	replica *Replica
+	classes [readClassCount]confirmedReads
+	mayPin  bool
+	// onJobDone runs on the Raft queue, and ends the calls that the job has not served.
+	onJobDone func(*readJob)
+}
+
+func newReadExecutor(r *Replica, mayPin bool, onJobDone func(*readJob)) readExecutor {
+	e := readExecutor{replica: r, mayPin: mayPin, onJobDone: onJobDone}
+	for class := range e.classes {
+		e.classes[class].queue = admission.NewQueue[Call](r.shared.Budget.Queues)
+	}
+	return e
+}
+
+func (e *readExecutor) updateQueues(now time.Duration) {
+	for class := range e.classes {
+		e.classes[class].queue.Update(now)
 	}
 }
 
+func (e *readExecutor) pushConfirmed(call Call) *pb.Failure {
+	return e.classes[getReadClass(call)].queue.Push(call)
+}
+
+// removeConfirmed removes the confirmed reads that no job has taken.
+func (e *readExecutor) removeConfirmed() []Call {
+	return append(e.classes[cheapReads].queue.RemoveAll(), e.classes[costlyReads].queue.RemoveAll()...)
+}
+
+func (e *readExecutor) isIdle() bool {
+	count := 0
+	for class := range e.classes {
+		count += e.classes[class].queue.Len() + e.classes[class].jobCount
+	}
+	return count == 0
+}
+
+// startJobs keeps the schedulers supplied, and returns the calls whose deadlines have passed.
+func (e *readExecutor) startJobs(now time.Duration, getReadTime func() ids.Timestamp) (expired []Call) {
+	var readTime ids.Timestamp
+	for class := range readClassCount {
+		reads := &e.classes[class]
+		for reads.queue.Len() > 0 && reads.jobCount < e.replica.shared.ReadSchedulers[class].GetJobLimit() {
+			if readTime == 0 {
+				readTime = getReadTime()
+			}
+			calls, _, skipped := reads.queue.Pop(jobCallCounts[class], maxJobBytes, now)
+			if expired = append(expired, skipped...); len(calls) > 0 {
+				e.startJob(calls, readTime)
+			}
+		}
+	}
+	return expired
+}
+
 // startJob takes calls of one class.
-func (p *readPipeline) startJob(calls []Call, now ids.Timestamp) {
-	l, class := p.leader, getReadClass(calls[0])
-	r, reads := l.replica, &p.classes[class]
-	job := &readJob{replica: r, store: r.applied.store, txns: r.applied.txns, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now}}
+func (e *readExecutor) startJob(calls []Call, now ids.Timestamp) {
+	class := getReadClass(calls[0])
+	r, reads := e.replica, &e.classes[class]
+	job := &readJob{
+		replica: r, class: class, mayPin: e.mayPin,
+		store: r.applied.store, txns: r.applied.txns, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now},
+	}
 	job.reader.LatestExpiry = r.applied.LatestExpiry
 	reads.jobCount++
 	r.shared.ReadSchedulers[class].Submit(&reads.flow, func() (isDone bool) {
@@ -105,23 +155,10 @@ func (p *readPipeline) startJob(calls []Call, now ids.Timestamp) {
 		}
 		r.queue.Post(func() {
 			reads.jobCount--
-			l.load.countReads(class, job.servedCount, job.servedBytes)
-			p.finishJob(job)
+			e.onJobDone(job)
 		})
 		return true
 	})
-}
-
-func (p *readPipeline) finishJob(job *readJob) {
-	l := p.leader
-	l.reject(stalled, job.failed...)
-	l.reject(admission.ExpiredFailure, job.expired...)
-	if l.closed {
-		reroute(job.due)
-	} else if len(job.due) > 0 {
-		p.due = append(p.due, dueReads{minIndex: l.group.lastIndex + 1, time: l.now, calls: job.due})
-		l.writes.RequestEntry()
-	}
 }
 
 func (j *readJob) serveCalls(calls []Call) {
@@ -138,7 +175,12 @@ func (j *readJob) serveCalls(calls []Call) {
 	snapshot.VisitsDeletions, j.reader.Locks = true, txns.GetTableAt(snapshot.Mark().Index)
 	j.reader.Source, j.reader.LogTime = snapshot, snapshot.Mark().LogTime
 	j.reader.LatestExpiry = max(j.reader.LatestExpiry, ids.Timestamp(r.applier.visibleExpiry.Load()))
-	j.reader.PinSource = func() uint64 { return r.shared.Engine.Pins.Add(snapshot, j.reader.Range) }
+	j.reader.PinSource = func() uint64 {
+		if j.hasRefusedPin = !j.mayPin; j.hasRefusedPin {
+			return 0
+		}
+		return r.shared.Engine.Pins.Add(snapshot, j.reader.Range)
+	}
 	now, servedCount := r.shared.Runtime.Elapsed(), int64(0)
 	for _, call := range calls {
 		if now > call.GetDeadline().GetExpiry() {
@@ -149,6 +191,8 @@ func (j *readJob) serveCalls(calls []Call) {
 			continue
 		}
 		switch response, err := j.readRequest(call.Request()); {
+		case j.hasRefusedPin:
+			j.due, j.hasRefusedPin = append(j.due, call), false
 		case err == nil:
 			servedCount++
 			j.countResponse(response)

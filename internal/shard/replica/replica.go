@@ -47,6 +47,8 @@ type Replica struct {
 	store     atomic.Pointer[storage.Store]
 	quiescent atomic.Bool
 	isLogHeld atomic.Bool
+	// followerBackoffEnd is the monotonic time until which a follower leaves all reads to the leader.
+	followerBackoffEnd atomic.Int64
 	// unservedTicks counts the calls of Tick since the Raft queue last ran one.
 	unservedTicks atomic.Int32
 	// watchTicks is how much longer a quiescent follower watches its leader's node.
@@ -66,7 +68,8 @@ type Replica struct {
 	seeder         seeder
 	logHolds       logHolds
 	learnerAppends learnerAppends
-	leader         *leader // nil unless leading
+	followerReads  *followerReads // nil until the first
+	leader         *leader        // nil unless leading
 	closed         bool
 }
 
@@ -183,6 +186,10 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 			r.sendCommitHint(sender, message.Raft)
 		case message.CommitHint != nil:
 			r.receiveCommitHint(message.CommitHint)
+		case message.ReadIndexQuery != nil && r.leader != nil:
+			r.leader.reads.answerReadIndexQuery(sender, message.ReadIndexQuery)
+		case message.ReadIndexReply != nil && r.followerReads != nil:
+			r.followerReads.receiveReply(message.ReadIndexReply)
 		case message.Wake != nil:
 			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:
@@ -273,6 +280,9 @@ func (r *Replica) processBatch() {
 		if r.leader != nil {
 			r.leader.advancePipelines()
 		}
+		if r.followerReads != nil {
+			r.followerReads.advanceRounds()
+		}
 		if !r.group.raft.HasOutput() {
 			return
 		}
@@ -356,6 +366,9 @@ func (r *Replica) Close(discard bool, done func()) {
 		if r.leader != nil {
 			r.leader.close()
 			r.leader = nil
+		}
+		if r.followerReads != nil {
+			r.followerReads.rerouteAll()
 		}
 		r.group.discardEntries()
 		r.seeder.cancelTransfers()

@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+func withOpenGates(o *Options) { o.InitialVersion = ids.DevelopmentClusterVersion }
+
+func countFollowerReads(m *Machine) int64 { return m.Node().Stats().Counters.FollowerReads.Load() }
+
+func TestFollowerServesTheLatestWriteWithoutWaitingForAHeartbeat(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const roundCount = 20
+		for round := range roundCount {
+			s.executeOnce(s.leader, NewPut(leftKey, fmt.Sprint(round)))
+			start := s.Elapsed()
+			s.Equal(fmt.Sprint(round), string(s.executeOnce(s.follower, NewGet(leftKey)).Records[0].Value))
+			s.Less(s.Elapsed()-start, 40*time.Millisecond)
+			s.RunFor(time.Duration(round%2) * 2 * time.Second) // The shard quiesces.
+		}
+		s.EqualValues(roundCount, countFollowerReads(s.follower))
+	}, withOpenGates, withUniformDisks)
+}
+
+func TestFollowerLeavesToTheLeaderWhatItCannotServe(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario){
+		"lacks entries": func(s *scenario) {
+			s.Network.Drop(func(p *Packet) bool {
+				return p.To == s.follower && raftpb.MessageType(p.Message.Replica.GetRaft().GetType()) == raftpb.MsgApp
+			})
+		},
+		"applies nothing": func(s *scenario) { s.follower.Stall("apply.before") },
+		"gets no reply": func(s *scenario) {
+			s.Network.Drop(func(p *Packet) bool { return p.Message.Replica.GetReadIndexReply() != nil })
+		},
+	}, func(s *scenario, impair func(*scenario)) {
+		impair(s)
+		s.executeOnce(s.leader, NewPut(leftKey, "1"))
+		for _, limit := range []time.Duration{300 * time.Millisecond, 40 * time.Millisecond} {
+			start := s.Elapsed()
+			s.Equal("1", string(s.executeOnce(s.follower, NewGet(leftKey)).Records[0].Value))
+			s.Less(s.Elapsed()-start, limit)
+		}
+		s.Zero(countFollowerReads(s.follower))
+	}, withOpenGates, withUniformDisks)
+}
+
+func TestFollowerOfDeposedLeaderServesNoStaleRead(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		replies := s.Network.Hold(func(p *Packet) bool { return p.Message.Replica.GetReadIndexReply() != nil })
+		s.sendOnce(s.follower, NewGet(leftKey))
+		s.RunFor(20 * time.Millisecond)
+		s.Network.Drop(func(p *Packet) bool { return p.To == s.follower && isRaftMessage(p) })
+		s.transferLeader(s.parentID, s.other)
+		s.executeThrough(s.other, NewPut(leftKey, "1"))
+		read := s.sendOnce(s.follower, NewGet(leftKey))
+		s.RunFor(5 * time.Millisecond)
+		replies.Release()
+		if response := s.waitForResponse(read); isDecided(response) {
+			s.Equal("1", string(response.Records[0].Value))
+		}
+	}, withOpenGates, withUniformDisks)
+}
+
+func TestFollowerServesNoExpiredRecord(t *testing.T) {
+	runScenarios(t, map[string]bool{"running clocks": false, "frozen leader": true}, func(s *scenario, isFrozen bool) {
+		s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote))
+		s.executeThrough(s.leader, newPutIfAbsent(seatKey, "held", 2*time.Second))
+		s.RunFor(1500 * time.Millisecond)
+		resume := func() {}
+		if isFrozen {
+			resume = s.leader.Freeze()
+		}
+		s.RunFor(1700 * time.Millisecond)
+		resume()
+		s.Zero(s.executeThrough(s.follower, NewGet(seatKey)).Records[0].Version)
+	}, withOpenGates)
+}
+
+func TestFollowerReadAfterDeadlineSettlesUnknownWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower.Stall("raftlog.before-sync")
+		s.other.Stall("raftlog.before-sync")
+		write := s.begin(NewPut(leftKey, "1"))
+		write.Request.Txn.WriteId.DeadlineMicros = int64(s.Now().Add(10 * time.Millisecond))
+		s.leader.Send(write.Request, write.Finish)
+		s.RunFor(10*time.Millisecond + pb.SettleDelay)
+		write.Finish(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN})
+		s.requireUndecided(s.sendOnce(s.follower, NewGet(leftKey)), time.Second)
+	}, withOpenGates)
+}
+
+func TestFollowerThatHasNotAppliedCutoverServesNoStaleRead(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.keepParent()
+		split, release := s.prepareSplit()
+		s.Network.Drop(func(p *Packet) bool { return p.To == s.follower && p.Message.Directory != nil })
+		resume := s.suspendBeforeCutover(s.follower, release)
+		s.waitForChildren(split, s.leader, s.other)
+		s.executeThrough(s.leader, NewPut(rightKey, "1"))
+		read := s.sendOnce(s.follower, NewGet(rightKey))
+		s.requireUndecided(read, 100*time.Millisecond)
+		resume()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	}, withOpenGates)
+}
+
+func TestSnapshotOfLargePartitionIsPinnedByTheLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.put("z#a", "0")
+		s.put("z#b", "0")
+		first := s.executeOnce(s.follower, &pb.Request{Scan: &pb.ScanRequest{Start: []byte("z#a"), Limit: 1, PinSnapshot: true}})
+		s.put("z#a", "1")
+		s.put("z#b", "1")
+		var second *pb.Response
+		s.follower.Send(&pb.Request{Scan: &pb.ScanRequest{Start: first.NextStart, Limit: 1, Cursor: first.Cursor}}, func(r *pb.Response) { second = r })
+		s.WaitUntil("the scan is answered", func() bool { return second != nil })
+		s.Equal("0", string(second.Records[0].Value))
+	}, withOpenGates)
+}
+
+func TestRandomFaultsWithFollowerReads(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
+		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
+			options := drawOptions(seed)
+			options.InitialVersion, options.HasSelectingClients = ids.DevelopmentClusterVersion, false
+			c, replyCount := NewCluster(t, options), 0
+			c.Network.Drop(func(p *Packet) bool {
+				if p.Message.Replica.GetReadIndexReply() != nil {
+					replyCount++
+				}
+				return false
+			})
+			c.StartWorkload()
+			c.RunFor(time.Second)
+			require.Positive(t, replyCount)
+			injectRandomFaults(c)
+			healAndCheck(t, c)
+		})
+	}
+}
