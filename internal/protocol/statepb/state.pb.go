@@ -499,7 +499,9 @@ type TxnIntent struct {
 	// Above every version that the shard had assigned before.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// One for each key.
-	Locks         []*TxnLock `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
+	Locks []*TxnLock `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
+	// That of the prepare.
+	LogTimeMicros int64 `protobuf:"fixed64,4,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *TxnIntent) GetLocks() []*TxnLock {
 		return x.Locks
 	}
 	return nil
+}
+
+func (x *TxnIntent) GetLogTimeMicros() int64 {
+	if x != nil {
+		return x.LogTimeMicros
+	}
+	return 0
 }
 
 type TxnLock struct {
@@ -1413,11 +1422,12 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\x88\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xb0\x01\n" +
 	"\tTxnIntent\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
-	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\"\xb0\x02\n" +
+	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\x12&\n" +
+	"\x0flog_time_micros\x18\x04 \x01(\x10R\rlogTimeMicros\"\xb0\x02\n" +
 	"\aTxnLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +

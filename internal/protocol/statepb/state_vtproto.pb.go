@@ -138,6 +138,7 @@ func (m *TxnIntent) CloneVT() *TxnIntent {
 	}
 	r := new(TxnIntent)
 	r.Version = m.Version
+	r.LogTimeMicros = m.LogTimeMicros
 	if rhs := m.Attempt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.TxnAttempt }); ok {
 			r.Attempt = vtpb.CloneVT()
@@ -650,6 +651,9 @@ func (this *TxnIntent) EqualVT(that *TxnIntent) bool {
 				return false
 			}
 		}
+	}
+	if this.LogTimeMicros != that.LogTimeMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1481,6 +1485,12 @@ func (m *TxnIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogTimeMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogTimeMicros))
+		i--
+		dAtA[i] = 0x21
 	}
 	if len(m.Locks) > 0 {
 		for iNdEx := len(m.Locks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2452,6 +2462,9 @@ func (m *TxnIntent) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LogTimeMicros != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3608,6 +3621,16 @@ func (m *TxnIntent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMicros", wireType)
+			}
+			m.LogTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6230,6 +6253,16 @@ func (m *TxnIntent) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMicros", wireType)
+			}
+			m.LogTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

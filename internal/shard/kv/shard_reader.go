@@ -26,27 +26,29 @@ type ShardReader struct {
 	// Revoked is closed once the node waits for Close, to replace or delete the files.
 	Revoked <-chan struct{}
 
-	// committed replaces stored records, by user key.
-	committed map[string]record
+	// locked replaces the stored records of the locked user keys.
+	locked map[string]record
 }
 
-// CommitIntents makes Scan include the writes of the attempts in commitVersions, as their releases would.
+// CommitIntents makes Scan include the writes of the attempts in commitVersions, as their releases
+// would. A record under another lock stays as its prepare saw it, because its expiry waits for the release.
 func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (err error) {
-	s.committed = map[string]record{}
+	s.locked = map[string]record{}
 	f := fetcher{source: s.Reader.Source}
 	for intent := range s.Reader.Locks.Intents {
 		version := commitVersions[intent.Attempt.ID()]
 		for _, lock := range intent.Locks {
-			if lock.Mode == statepb.TxnLock_MODE_SHARED || !isCommitted(intent, version) {
-				continue
-			}
-			current, isReplaced := s.committed[string(lock.Key)]
-			if !isReplaced && lock.Mode == statepb.TxnLock_MODE_RESERVED {
+			current, isReplaced := s.locked[string(lock.Key)]
+			if !isReplaced {
 				if current, err = f.readRecord(keys.AppendRecordKey(nil, lock.Key)); err != nil {
 					return err
 				}
 			}
-			s.committed[string(lock.Key)] = commitLock(lock, current.asOf(s.Reader.LogTime), ids.Version(version), &s.LastVersion)
+			current = current.asOf(ids.Timestamp(intent.LogTimeMicros))
+			if lock.Mode != statepb.TxnLock_MODE_SHARED && isCommitted(intent, version) {
+				current = commitLock(lock, current, ids.Version(version), &s.LastVersion)
+			}
+			s.locked[string(lock.Key)] = current
 		}
 	}
 	return nil
@@ -54,29 +56,29 @@ func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (
 
 // Scan visits, in order, the records from start to the end of the shard.
 func (s *ShardReader) Scan(start []byte, visit func(*pb.Record) (more bool)) error {
-	committedKeys := slices.Sorted(maps.Keys(s.committed))
-	first, _ := slices.BinarySearch(committedKeys, string(start))
-	committedKeys = committedKeys[first:]
+	lockedKeys := slices.Sorted(maps.Keys(s.locked))
+	first, _ := slices.BinarySearch(lockedKeys, string(start))
+	lockedKeys = lockedKeys[first:]
 	more := true
 	visitRecord := func(key []byte, stored record) {
 		more = more && (!stored.isPresent() || visit(copyRecord(key, stored)))
 	}
-	visitCommitted := func() (key []byte) {
-		key, committedKeys = []byte(committedKeys[0]), committedKeys[1:]
-		visitRecord(key, s.committed[string(key)].asOf(s.Reader.LogTime))
+	visitLocked := func() (key []byte) {
+		key, lockedKeys = []byte(lockedKeys[0]), lockedKeys[1:]
+		visitRecord(key, s.locked[string(key)])
 		return key
 	}
 	err := s.Reader.scanRecords(s.Shard.Range().Intersect(keys.Range{Start: start}), func(key []byte, stored record) bool {
-		for len(committedKeys) > 0 && committedKeys[0] <= string(key) {
-			if bytes.Equal(visitCommitted(), key) {
+		for len(lockedKeys) > 0 && lockedKeys[0] <= string(key) {
+			if bytes.Equal(visitLocked(), key) {
 				return more
 			}
 		}
 		visitRecord(key, stored)
 		return more
 	})
-	for err == nil && len(committedKeys) > 0 {
-		visitCommitted()
+	for err == nil && len(lockedKeys) > 0 {
+		visitLocked()
 	}
 	return err
 }
