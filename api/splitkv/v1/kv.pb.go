@@ -812,6 +812,7 @@ type ScanRequest struct {
 	// partition. A page divides a partition only if that alone exceeds a limit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If the page ends inside a partition, keep its snapshot and return a cursor.
+	// Set it to page through a range. Without it, the request is a read of its own.
 	PinSnapshot bool `protobuf:"varint,4,opt,name=pin_snapshot,json=pinSnapshot,proto3" json:"pin_snapshot,omitempty"`
 	// The cursor of the page whose next_start is start. The rest of that partition is then read
 	// from the same snapshot, so it is not current. It implies pin_snapshot.
@@ -897,7 +898,7 @@ func (x *ScanRequest) GetKeysOnly() bool {
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// The start of the next page; empty after the last page. A page may be short.
+	// The start of the next page, to send with cursor; empty after the last page. A page may be short.
 	NextStart []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// With pin_snapshot: set if next_start is inside a partition.
 	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -2742,7 +2743,7 @@ func (x *IdempotencyResult) GetExpiresAtMicros() int64 {
 
 // Request is served by the shard that owns its first key. That shard handles
 // the longest prefix of a read or load that it owns and that fits one
-// response; the caller sends the rest again.
+// response; the caller sends the rest again, with that response's snapshot_id or cursor.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and copied to the response.
