@@ -24,3 +24,5 @@
 The second row holds for 10 minutes after every restore by that command, whatever the backup's format or age. That breaks programs which follow the manual of 729ebc2, as refusing the command would.
 
 **Why no node can do better.** A backup of format version 1, and one of version 2 with the same records and no results, make that command send the same requests, except for a random version and the manifest's digest. A node cannot invert the digest. So it must treat an unknown idempotency key alike after both: applying it may repeat a write after the first, and rejecting it breaks a correct restore of the second.
+
+**Since closed** by [the sorted import](sorted-import.md), which also replaced the tests named here.

@@ -58,3 +58,5 @@ can equal the delayed attempts of one that was killed, and a leader must apply b
 
 - One client ID for all imports would let the watermark fence them, but would discard the results of an import that still runs.
 - Waiting after every refusal would add 69 s to each import during an upgrade, and miss a load that a stalled old node holds while upgraded ones answer.
+
+**Since closed** by [the sorted import](sorted-import.md), which also replaced the tests named here.

@@ -48,3 +48,5 @@ Only a witness in the load's own log entry would separate the histories, and tho
 - Rewriting an imported record in each load would fail clients' conditions on its version.
 
 Excluding other imports would let an abandoned checkpoint block them all, and earlier commands would ignore it.
+
+**Since closed** by [the sorted import](sorted-import.md), which also replaced the tests named here.

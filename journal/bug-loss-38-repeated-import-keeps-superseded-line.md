@@ -27,3 +27,5 @@ A model tester showed two more cases. A run that resumed from a checkpoint after
 - An implicit checkpoint: a second import of one file would no longer write deleted keys again.
 - Never writing a superseded line. The lines before a bad one must be written, as every release has documented, and the bad line may itself be the key's last. A pipe would write nothing until it ended.
 - Keeping the entries in the cluster. They would follow the command to another host, but no lock would tell an ended run from one that still runs. A second import could then replace the records of a first that goes on to exit with 0.
+
+**Since closed** by [the sorted import](sorted-import.md), which also replaced the tests named here.
