@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -73,7 +74,7 @@ func (n *Node) createBootstrapStores(
 		if shard.ShardID() == ids.SystemShard {
 			tables = nil
 		}
-		state := replica.EncodeInitialState(shard, bootstrapEntry, seedVersion)
+		state := statemachine.EncodeInitialState(shard, bootstrapEntry, seedVersion)
 		stores[index], err = n.shared.Engine.Create(n.shared.Layout.Store(records[index].Directory),
 			storage.Mark{Index: bootstrapEntry.Index}, state, tables)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -100,7 +101,7 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 		}
 	}
 	shard, id := offer.Shard.ShardID(), ids.ReplicaID(offer.ToReplicaId)
-	state, err := replica.LoadState(store)
+	state, err := statemachine.LoadState(store)
 	if err == nil && (state.Shard.ShardID() != shard || state.Shard.FindReplica(id).NodeID() != s.shared.NodeID) {
 		err = fmt.Errorf("the snapshot does not list replica %d of shard %d", id, shard)
 	}

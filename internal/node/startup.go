@@ -23,6 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/health"
@@ -204,7 +205,7 @@ func (n *Node) openStore(record *statepb.Catalog, options replica.Options) (_ re
 	}
 	if record.Damage == statepb.Catalog_DAMAGE_ROWS {
 		err = fmt.Errorf("%w: an earlier process found wrong rows", health.ErrCorruption)
-	} else if options.State, err = replica.LoadState(options.Store); err == nil {
+	} else if options.State, err = statemachine.LoadState(options.Store); err == nil {
 		entry := options.State.Entry
 		if term, logErr := n.shared.Log.Group(shard).Term(uint64(entry.Index)); logErr != nil ||
 			ids.Term(term) != entry.Term || options.State.Shard.ShardID() != shard {

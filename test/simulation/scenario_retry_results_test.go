@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
 	"github.com/finchline/splitkv/test/knownbugs"
@@ -38,7 +39,7 @@ func (s *scenario) measureStoredRetryResults(shardID uint64) int {
 	store, err := engine.Open(scenarioLayout.Store(catalog.NameStore(ids.ShardID(shardID), 0)))
 	s.NoError(err)
 	defer store.CloseUnused()
-	state, err := replica.LoadState(store)
+	state, err := statemachine.LoadState(store)
 	s.NoError(err)
 	return len(state.Retries.Encode())
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -314,7 +315,7 @@ func (a *Archive) OpenShard(id uint64, shardID ids.ShardID) (*kv.ShardReader, er
 		unlock()
 		return nil, err
 	}
-	state, err := replica.LoadState(store)
+	state, err := statemachine.LoadState(store)
 	var snapshot *storage.Snapshot
 	if err == nil {
 		snapshot, err = store.Snapshot()

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -15,8 +14,8 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
-	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
@@ -26,7 +25,7 @@ import (
 
 // appliedReport is the apply queue's state, as the Raft queue last heard it.
 type appliedReport struct {
-	Applied
+	statemachine.Applied
 	store      *storage.Store
 	txns       *txntable.Applied
 	retryBytes int
@@ -102,7 +101,7 @@ func countEntryBytes(committed raftgroup.Committed) (byteCount int) {
 
 // install makes store the state machine, and runs released once any earlier
 // store has closed.
-func (a *applier) install(store *storage.Store, state *State, released func()) {
+func (a *applier) install(store *storage.Store, state *statemachine.State, released func()) {
 	a.queue.Post(func() {
 		a.releaseStore(true)
 		a.versions.Close()
@@ -186,22 +185,18 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	switch {
 	case id.Index <= a.Entry.Index: // a snapshot overtook it
 		return nil
-	case a.isFrozen(): // the fence: no entry after a cutover has any effect
+	case a.IsFrozen(): // the fence: no entry after a cutover has any effect
 		a.Entry = id
 		return nil
 	case a.store.IsBacklogged():
 		return errWait
 	}
-	entry, control, change, err := decodeLoggedEntry(logged)
+	command, err := statemachine.DecodeCommand(logged)
 	if err != nil {
 		return err
 	}
-	logTime := max(a.LogTime, entry.LogTime)
-	nextSplit := a.Split
-	if control != nil {
-		nextSplit = reshard.Transition(a.Shard, a.Split, control, id.Index, logTime)
-	}
-	if reshard.IsFrozen(a.Shard, nextSplit) {
+	previous, next, entry := a.Applied, a.Advance(&command), &command.Entry
+	if next.IsFrozen() {
 		if a.mustFlushBeforeCutover() {
 			return errWait
 		}
@@ -213,58 +208,33 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 
 	if err := entry.ApplyEffects(func(effects []byte) error {
 		return a.txns.ApplyEntry(entry.TxnChanges, id.Index, func() error {
-			return cmp.Or(a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: logTime}), kv.CacheVersions(a.versions, effects))
+			return cmp.Or(a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: next.LogTime}), kv.CacheVersions(a.versions, effects))
 		})
 	}); err != nil {
 		return err
 	}
-	if err := entry.ApplyResults(a.retries, logTime); err != nil {
+	if err := entry.ApplyResults(a.retries, next.LogTime); err != nil {
 		return err
 	}
-	a.Entry, a.LogTime, a.Txns = id, logTime, a.txns.GetTable()
-	a.LastVersion, a.LatestExpiry = max(a.LastVersion, entry.LastVersion), max(a.LatestExpiry, entry.LatestExpiry)
+	next.Txns = a.txns.GetTable()
 
-	switch next := control.GetMembership(); {
-	case nextSplit != a.Split:
-		a.Split = nextSplit
-		a.enterSplitState(control)
-	case next != nil && change != nil && next.Generation == a.Shard.Generation+1 && !reshard.IsRunning(a.Split):
-		a.Shard = next
-		a.changes = append(a.changes, change)
-	case control.GetChecksumId() != 0:
-		a.startChecksum(control.GetChecksumId())
+	switch a.Applied = next; {
+	case a.Split != previous.Split:
+		a.enterSplitState(command.Control)
+	case a.Shard != previous.Shard:
+		a.changes = append(a.changes, command.Change)
+	case command.Control.GetChecksumId() != 0:
+		a.startChecksum(command.Control.GetChecksumId())
 	case a.store.NeedsSeal():
 		a.seal()
 	}
 	return nil
 }
 
-// decodeLoggedEntry returns zero values for an entry that has no effect.
-func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.Control, change *raftpb.ConfChangeV2, err error) {
-	data := logged.Data
-	if logged.GetType() == raftpb.EntryConfChangeV2 {
-		change = &raftpb.ConfChangeV2{}
-		if err := proto.Unmarshal(data, change); err != nil {
-			return kv.Entry{}, nil, nil, err
-		}
-		data = change.Context
-	}
-	if len(data) == 0 {
-		return kv.Entry{}, nil, nil, nil
-	}
-	if entry, err = kv.DecodeEntry(data); err != nil || entry.Term != ids.Term(logged.GetTerm()) {
-		return kv.Entry{}, nil, nil, err
-	}
-	if len(entry.Control) > 0 {
-		control, err = statepb.DecodeControl(entry.Control)
-	}
-	return entry, control, change, err
-}
-
 // seal starts to make the applied state durable. A frozen parent stays durable
 // at an index before its cutover, so that a restart replays the cutover.
 func (a *applier) seal() {
-	if !a.closed && !a.isFrozen() {
+	if !a.closed && !a.IsFrozen() {
 		a.store.SealWithEncoder(a.beginSeal())
 	}
 }
@@ -272,7 +242,7 @@ func (a *applier) seal() {
 // beginSeal records a seal of the applied state, and returns that state's encoder.
 func (a *applier) beginSeal() func() []byte {
 	a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, a.retries.GetSize()
-	return (&State{a.Applied, a.retries}).newEncoder()
+	return (&statemachine.State{Applied: a.Applied, Retries: a.retries}).NewEncoder()
 }
 
 // flushExpiredResults replaces a stored state whose retry results have mostly

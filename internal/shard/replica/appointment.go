@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
 // canAcceptAppointment reports whether the parent applies its commit entry, at
@@ -22,6 +23,6 @@ func (r *Replica) isProvisional() bool {
 
 // mayBeCommitEntry reports whether entry holds a SplitCommit, which has no effect after an abort, or does not decode.
 func mayBeCommitEntry(entry *raftpb.Entry) bool {
-	_, control, _, err := decodeLoggedEntry(entry)
-	return err != nil || control.GetSplitCommit() != nil
+	command, err := statemachine.DecodeCommand(entry)
+	return err != nil || command.Control.GetSplitCommit() != nil
 }

@@ -66,7 +66,7 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 // buildStatus returns the shard's status, or nil unless the replica leads it.
 func (r *Replica) buildStatus() *pb.ShardStatus {
 	l := r.leader
-	if l == nil || r.applied.isFrozen() || r.isProvisional() {
+	if l == nil || r.applied.IsFrozen() || r.isProvisional() {
 		return nil
 	}
 	load := &pb.ShardLoad{Unmeasured: l.load.window.arrivalCount > 0}

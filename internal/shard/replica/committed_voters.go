@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
@@ -34,11 +35,11 @@ func listLoggedDescriptors(log *raftlog.Group, after, through ids.Index) (descri
 		if err != nil {
 			return nil, err
 		}
-		_, control, _, err := decodeLoggedEntry(entries[0])
+		command, err := statemachine.DecodeCommand(entries[0])
 		if err != nil {
 			return nil, err
 		}
-		descriptors = append(descriptors, control.GetMembership())
+		descriptors = append(descriptors, command.Control.GetMembership())
 	}
 	return descriptors, nil
 }

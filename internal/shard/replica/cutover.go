@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -125,15 +126,15 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	})
 
 	// One element for each child of the staging; nil if the child is not needed.
-	var states []*State
+	var states []*statemachine.State
 	var encoders []split.StateEncoder
 	var deferred []*pb.Shard
 	for index, child := range children {
 		if needed[index] {
-			state := &State{Applied: a.Applied, Retries: a.retries.Clone()}
+			state := &statemachine.State{Applied: a.Applied, Retries: a.retries.Clone()}
 			state.Txns = a.Txns.CopyRange(child.Range())
 			state.Shard = child
-			states, encoders = append(states, state), append(encoders, state.newEncoder())
+			states, encoders = append(states, state), append(encoders, state.NewEncoder())
 			deferred = append(deferred, child)
 		} else if a.staging != nil {
 			states, encoders = append(states, nil), append(encoders, nil)

@@ -152,7 +152,7 @@ func (e *electionDriver) observeMessage(message *raftpb.Message, quiesce bool) {
 		}
 		e.timer.RecordLeader(e.getRank(ids.ReplicaID(message.GetFrom())), quiesce)
 		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex
-		if quiesce && isCurrent && !r.recovery.isActive() && !reshard.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
+		if quiesce && isCurrent && !r.recovery.isActive() && !reshard.IsRunning(r.applied.Split) && !r.applied.IsFrozen() {
 			r.quiescent.Store(true)
 			return
 		}

@@ -48,7 +48,7 @@ func newGroup(r *Replica, isAppointed bool) *group {
 	g.initialLastIndex = g.lastIndex
 	g.matcher = recovery.LogMatcher{Log: g.log, LedTerm: ids.Term(r.shared.Catalog.Get(r.shardID).LedTerm)}
 	g.raft = raftgroup.New(raftgroup.Options{
-		ID: r.id, Log: raftLog{g.log, r}, Applied: r.applied.describeForRaft(), Logger: r.logger, IsAppointed: isAppointed,
+		ID: r.id, Log: raftLog{g.log, r}, Applied: r.applied.DescribeForRaft(), Logger: r.logger, IsAppointed: isAppointed,
 	})
 	g.setStatus(g.raft.GetStatus())
 	return g

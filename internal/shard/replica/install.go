@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -24,7 +25,7 @@ type Installation struct {
 	// Name is the name of the store's directory.
 	Name  string
 	Store *storage.Store
-	State *State
+	State *statemachine.State
 
 	onDurable func()
 }
@@ -43,7 +44,7 @@ func (r *Replica) Install(installation *Installation, done func(error)) {
 		}
 		r.wake()
 		r.group.nodes[sender], r.group.incoming = installation.From, installation
-		r.group.raft.OfferSnapshot(message, installation.State.describeForRaft())
+		r.group.raft.OfferSnapshot(message, installation.State.DescribeForRaft())
 		r.group.processReady()
 		if r.group.incoming != nil {
 			r.group.incoming = nil
@@ -75,7 +76,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 		batch.Write(write)
 	})
 	r.applied = appliedReport{Applied: state.Applied, store: installation.Store}
-	r.group.raft.SetApplied(state.describeForRaft(), nil)
+	r.group.raft.SetApplied(state.DescribeForRaft(), nil)
 	r.store.Store(installation.Store)
 	r.applier.install(installation.Store, state, removeOldStore)
 }

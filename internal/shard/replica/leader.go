@@ -131,7 +131,7 @@ func (l *leader) admit(calls []Call, summaries []callSummary) {
 func (l *leader) advancePipelines() {
 	l.now = l.shared.Runtime.Elapsed()
 	l.writes.respondCommitted()
-	if l.replica.applied.isFrozen() {
+	if l.replica.applied.IsFrozen() {
 		l.clockGate.rerouteAll()
 		l.writes.rerouteUnevaluated()
 	} else {
@@ -207,7 +207,7 @@ func (l *leader) proposeControl() {
 			return
 		}
 		l.controls, l.controlBusy = l.controls[1:], false
-		l.holds.set(holdCutover, l.replica.applied.isFrozen())
+		l.holds.set(holdCutover, l.replica.applied.IsFrozen())
 		next.done(true)
 		for l.holds.contains(holdCutover) && len(l.controls) > 0 {
 			l.controls[0].done(false)
@@ -242,7 +242,7 @@ func (l *leader) tick() {
 func (l *leader) isIdle() bool {
 	applied := &l.replica.applied
 	return applied.Entry.Index == l.group.lastIndex && len(l.controls) == 0 &&
-		!reshard.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
+		!reshard.IsRunning(applied.Split) && !applied.IsFrozen() && !applied.Shard.IsMoving() &&
 		l.clockGate.isEmpty() && l.writes.isEmpty() && l.reads.isEmpty() &&
 		l.transfer.GetTarget() == 0
 }

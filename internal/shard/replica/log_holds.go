@@ -38,7 +38,7 @@ func isFromLeader(message *raftpb.Message) bool {
 // ReleaseLog truncates the log as request asks, or as far as the store and the holds allow.
 func (r *Replica) ReleaseLog(request retention.Request, isOverLimit bool) {
 	r.post(func() {
-		r.reporter.pinsLog.Store(isOverLimit && (r.applied.isFrozen() || r.group.leaderID == 0))
+		r.reporter.pinsLog.Store(isOverLimit && (r.applied.IsFrozen() || r.group.leaderID == 0))
 		// A restart rebuilds a pending child at its cutover, whatever its store holds.
 		if r.applier.isPending() {
 			return

@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
 // listRelayedMembers returns the members whose disk epochs message must carry: those of
@@ -25,8 +26,8 @@ func listRelayedMembers(shard *pb.Shard, message *peerpb.ReplicaMessage) (member
 	for _, entry := range message.Raft.GetEntries() {
 		if raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 {
 			// The applier reports an entry that does not decode.
-			_, control, _, _ := decodeLoggedEntry(&raftpb.Entry{Term: &entry.Term, Type: raftpb.EntryConfChangeV2.Enum(), Data: entry.Data})
-			members = slices.Concat(members, control.GetMembership().GetReplicas())
+			command, _ := statemachine.DecodeCommand(&raftpb.Entry{Term: &entry.Term, Type: raftpb.EntryConfChangeV2.Enum(), Data: entry.Data})
+			members = slices.Concat(members, command.Control.GetMembership().GetReplicas())
 		}
 	}
 	return members

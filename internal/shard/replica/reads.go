@@ -37,7 +37,7 @@ func (p *readPipeline) admit(call Call) {
 func (p *readPipeline) advanceRounds() {
 	l := p.leader
 	applied := &l.replica.applied
-	if applied.isFrozen() {
+	if applied.IsFrozen() {
 		p.rerouteCalls()
 	}
 	if !l.writes.IsStarted() {

@@ -33,7 +33,7 @@ func (c *recoveryDriver) isActive() bool { return c.guard.IsActive() }
 
 // describeWait returns why the replica cannot vote, or "". A parent that other nodes have retired needs no vote.
 func (c *recoveryDriver) describeWait() string {
-	if c.replica.reporter.isRetired && c.replica.applied.isFrozen() {
+	if c.replica.reporter.isRetired && c.replica.applied.IsFrozen() {
 		return ""
 	}
 	return c.guard.GetReason()
@@ -126,7 +126,7 @@ func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.Recover
 		if l.followers.getProgress(sender).Match == r.group.lastIndex {
 			r.group.raft.ProbeLog(sender)
 		}
-		if !query.HasFloor && !r.applied.isFrozen() {
+		if !query.HasFloor && !r.applied.IsFrozen() {
 			l.submitControl(&statepb.Control{}, nil, func(applied bool) {
 				if applied {
 					reply(r.applied.Shard, true)

@@ -26,6 +26,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/reshard"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -83,7 +84,7 @@ type appliedWaiter struct {
 type Options struct {
 	Store *storage.Store
 	// State is the state of Store.
-	State *State
+	State *statemachine.State
 	// FirstLeader, for a new group, is the member that leads or campaigns at once.
 	FirstLeader ids.ReplicaID
 	// IsAppointed lets FirstLeader lead without an election; see appointment.go.
@@ -156,7 +157,7 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 		r.quiescent.Store(false) // so that Tick notices if the queue is stuck
 	}
 	r.queue.Post(func() {
-		if r.closed || r.leader == nil || r.applied.isFrozen() {
+		if r.closed || r.leader == nil || r.applied.IsFrozen() {
 			decline()
 			return
 		}
@@ -318,7 +319,7 @@ func (r *Replica) recordDescriptor() {
 func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfChangeV2, committed raftgroup.Committed) {
 	// A snapshot may have overtaken the batch, and brought a later configuration.
 	if report.store == r.applied.store {
-		r.group.raft.SetApplied(report.describeForRaft(), changes)
+		r.group.raft.SetApplied(report.DescribeForRaft(), changes)
 		// A follower applies the last entries after its last response, and the leader must learn of a backlog.
 		if report.Split != r.applied.Split || r.quiescent.Load() && r.GetStoragePressure() > 0 {
 			r.wake()

@@ -24,10 +24,10 @@ func (r *Replica) sendSnapshot(member *pb.Replica, leaderTerm ids.Term, done fun
 			switch {
 			case a.store != store:
 				opened(nil, errStoreReplaced)
-			case a.isFrozen(): // The receiver must apply the cutover itself, to create the children.
+			case a.IsFrozen(): // The receiver must apply the cutover itself, to create the children.
 				opened(store.StreamDurableFiles())
 			default:
-				opened(store.StreamFiles(a.encode(a.retries.Encode())))
+				opened(store.StreamFiles(a.Encode(a.retries.Encode())))
 			}
 		})
 	}

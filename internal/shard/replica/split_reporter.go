@@ -44,7 +44,7 @@ func (s *splitReporter) tick() {
 	switch {
 	case s.isRetired:
 		r.shared.LifeCycle.Retire(r)
-	case s.hasChildren && r.applied.isFrozen(): // the record can be durable before the applier reports its batch
+	case s.hasChildren && r.applied.IsFrozen(): // the record can be durable before the applier reports its batch
 		s.tickFrozen()
 	case reshard.IsRunning(r.applied.Split):
 		progress := s.measure()

@@ -97,7 +97,7 @@ func (s *sweeper) scheduleStepAfter(delay time.Duration) {
 
 func (s *sweeper) step() {
 	l := s.leader
-	if l.closed || l.replica.applied.isFrozen() {
+	if l.closed || l.replica.applied.IsFrozen() {
 		return
 	}
 	l.replica.wake()

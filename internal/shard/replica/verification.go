@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -99,7 +100,7 @@ func (v *splitVerification) addResult(id uint64, part *pb.Verification, childCou
 // prepareSplitVerification returns the task that compares the frozen parent with the
 // children that it built, which have not applied any entry yet. A child that differs is rebuilt.
 func (r *Replica) prepareSplitVerification(
-	record *pb.Split, parent *storage.Store, children []*storage.Store, states []*State, total *splitVerification,
+	record *pb.Split, parent *storage.Store, children []*storage.Store, states []*statemachine.State, total *splitVerification,
 ) func() {
 	stores := []*storage.Store{parent}
 	var shards []*pb.Shard

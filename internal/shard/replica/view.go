@@ -36,7 +36,7 @@ func (r *Replica) publishView() {
 		Leader:         r.group.findNode(r.group.leaderID),
 		Term:           r.group.term,
 		IsLeader:       r.leader != nil,
-		IsFrozen:       r.applied.isFrozen(),
+		IsFrozen:       r.applied.IsFrozen(),
 		IsProvisional:  r.isProvisional(),
 		RecoveryReason: r.recovery.describeWait(),
 	}

@@ -1,4 +1,4 @@
-package replica
+package statemachine
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func TestUnknownControlCommandIsNeverSkipped(t *testing.T) {
 		require.NoError(t, err)
 		evaluator := kv.NewEvaluator(1, kv.Base{Retries: retries})
 		evaluator.BeginEntry(1, kv.TimeBounds{})
-		_, _, _, err = decodeLoggedEntry(&raftpb.Entry{Term: new(uint64(1)), Data: evaluator.FinishEntry(command)})
+		_, err = DecodeCommand(&raftpb.Entry{Term: new(uint64(1)), Data: evaluator.FinishEntry(command)})
 		return err
 	}
 	unknownCut := protowire.AppendVarint(protowire.AppendTag(nil, cutField, protowire.VarintType), 99)
@@ -34,7 +34,7 @@ func TestUnknownControlCommandIsNeverSkipped(t *testing.T) {
 	require.ErrorContains(t, decodeCommand(encodeMessage(splitBeginField, unknownCut)), "has value 99")
 }
 
-func FuzzDecodeLoggedEntry(f *testing.F) {
+func FuzzDecodeCommand(f *testing.F) {
 	retries, err := kv.DecodeRetryTable(nil)
 	require.NoError(f, err)
 	command, err := (&statepb.Control{Command: &statepb.Control_Membership{Membership: &pb.Shard{Id: 2}}}).MarshalVT()
@@ -44,9 +44,23 @@ func FuzzDecodeLoggedEntry(f *testing.F) {
 	f.Add(int32(raftpb.EntryNormal), evaluator.FinishEntry(command))
 	f.Add(int32(raftpb.EntryConfChangeV2), []byte{})
 	f.Fuzz(func(t *testing.T, entryType int32, data []byte) {
-		_, control, _, err := decodeLoggedEntry(&raftpb.Entry{Term: new(uint64(1)), Type: new(raftpb.EntryType(entryType)), Data: data})
-		if err == nil && control != nil {
-			require.Empty(t, control.ProtoReflect().GetUnknown())
+		command, err := DecodeCommand(&raftpb.Entry{Term: new(uint64(1)), Type: new(raftpb.EntryType(entryType)), Data: data})
+		if err == nil && command.Control != nil {
+			require.Empty(t, command.Control.ProtoReflect().GetUnknown())
 		}
 	})
+}
+
+func TestMembershipChangeAppliesOnlyToItsGenerationAndOutsideASplit(t *testing.T) {
+	members := &pb.Shard{Id: 2, Generation: 5}
+	command := &Command{Control: &statepb.Control{Command: &statepb.Control_Membership{Membership: members}}, Change: &raftpb.ConfChangeV2{}}
+	applied := Applied{Shard: &pb.Shard{Id: 2, Generation: 4}, LogTime: 7}
+	next := applied.Advance(command)
+	require.Same(t, members, next.Shard)
+	require.EqualValues(t, 7, next.LogTime)
+
+	applied.Split = &pb.Split{ParentId: 2, State: pb.Split_STATE_RUNNING}
+	require.Same(t, applied.Shard, applied.Advance(command).Shard)
+	applied.Split, applied.Shard.Generation = nil, 3
+	require.Same(t, applied.Shard, applied.Advance(command).Shard)
 }

@@ -1,4 +1,4 @@
-package replica
+package statemachine
 
 import (
 	"fmt"
@@ -30,7 +30,8 @@ type Applied struct {
 	Txns *txntable.Table
 }
 
-func (a *Applied) isFrozen() bool { return reshard.IsFrozen(a.Shard, a.Split) }
+// IsFrozen reports whether the shard has cut over to its children.
+func (a *Applied) IsFrozen() bool { return reshard.IsFrozen(a.Shard, a.Split) }
 
 // State is what a store keeps beside its rows.
 type State struct {
@@ -41,10 +42,11 @@ type State struct {
 // EncodeInitialState returns the state of a new cluster's shard, whose
 // preloaded rows, if any, have versions up to lastVersion.
 func EncodeInitialState(shard *pb.Shard, entry ids.EntryID, lastVersion ids.Version) []byte {
-	return (&Applied{Entry: entry, Shard: shard, LastVersion: lastVersion}).encode(nil)
+	return (&Applied{Entry: entry, Shard: shard, LastVersion: lastVersion}).Encode(nil)
 }
 
-func (a *Applied) encode(retryTable []byte) []byte {
+// Encode returns the stored form of the state, given the encoded retry table.
+func (a *Applied) Encode(retryTable []byte) []byte {
 	data, _ := (&statepb.Applied{
 		FormatVersion:      stateFormatVersion,
 		Shard:              a.Shard,
@@ -58,10 +60,10 @@ func (a *Applied) encode(retryTable []byte) []byte {
 	return data
 }
 
-// newEncoder returns a function that encodes the state as it is now, from any task.
-func (s *State) newEncoder() split.StateEncoder {
+// NewEncoder returns a function that encodes the state as it is now, from any task.
+func (s *State) NewEncoder() split.StateEncoder {
 	applied, encodeRetries := s.Applied, s.Retries.NewEncoder()
-	return func() []byte { return applied.encode(encodeRetries()) }
+	return func() []byte { return applied.Encode(encodeRetries()) }
 }
 
 // LoadState returns the durable state of store.
@@ -120,6 +122,7 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 	}, nil
 }
 
-func (a *Applied) describeForRaft() raftgroup.Applied {
+// DescribeForRaft returns the part of the state that Raft needs.
+func (a *Applied) DescribeForRaft() raftgroup.Applied {
 	return raftgroup.Applied{Entry: a.Entry, Shard: a.Shard}
 }
