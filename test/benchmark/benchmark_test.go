@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -112,6 +113,21 @@ func TestRelaysCarryMoreThanTheLeadersPacketRate(t *testing.T) {
 	require.Zero(t, result.FailedCount+result.UnknownCount, "%+v", result.Failures)
 }
 
+func TestBackgroundShardsAreReportedApart(t *testing.T) {
+	result := runOnSale(t, "--local-nodes 3 --surge-at 1s --background-shards 4 --background-rate 100 --background-shard-size 1MiB")
+	background := result.Background
+	require.EqualValues(t, 400, background.OfferedPerSecond)
+	require.Zero(t, background.FailedCount+background.UnknownCount, "%+v", background.Failures)
+	var appliedCount int64
+	for _, second := range result.Timeline {
+		appliedCount += second.BackgroundAppliedCount
+	}
+	require.InEpsilon(t, 400*result.DurationSeconds, appliedCount, 0.3)
+	require.InEpsilon(t, 1000*result.DurationSeconds, result.AppliedCount, 0.15)
+	require.Positive(t, result.ServerCPUUsPerWrite)
+	require.Equal(t, runtime.GOOS == "linux", result.PacketsPerWrite > 0)
+}
+
 func TestRemoteCluster(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{})
 	endpoints := "--endpoints " + strings.Join(cluster.Endpoints(), ",")
@@ -129,6 +145,8 @@ func TestBadFlags(t *testing.T) {
 		"--rate 0":                       "--rate",
 		"--rate NaN":                     "--rate",
 		"--duration 5s --split-at 6s":    "--split-at",
+		"--background-shards 513":        "--background-shards",
+		"--background-rate 0":            "--background-rate",
 		"--cut move":                     "--cut",
 		"--interface http":               "--interface",
 		"--key-prefix a#b":               "--key-prefix",

@@ -788,9 +788,11 @@ type GetNodeResponse struct {
 	// The dashboard, metrics and health endpoints; empty if they are off.
 	HttpAddress string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// The node has not reached the system shard's leader for several seconds.
-	CutOff        bool `protobuf:"varint,20,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOff bool `protobuf:"varint,20,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// The TCP segments that all processes of the node's network namespace have sent. Linux only.
+	HostSentSegmentCount uint64 `protobuf:"varint,130,opt,name=host_sent_segment_count,json=hostSentSegmentCount,proto3" json:"host_sent_segment_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -919,6 +921,13 @@ func (x *GetNodeResponse) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *GetNodeResponse) GetHostSentSegmentCount() uint64 {
+	if x != nil {
+		return x.HostSentSegmentCount
+	}
+	return 0
 }
 
 type SetNodeStateRequest struct {
@@ -2502,7 +2511,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xd1\x04\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x89\x05\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -2520,7 +2529,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\r \x01(\x03R\tprocessId\x12!\n" +
 	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12\x17\n" +
-	"\acut_off\x18\x14 \x01(\bR\x06cutOff\"\\\n" +
+	"\acut_off\x18\x14 \x01(\bR\x06cutOff\x126\n" +
+	"\x17host_sent_segment_count\x18\x82\x01 \x01(\x04R\x14hostSentSegmentCount\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"F\n" +

@@ -249,6 +249,7 @@ func (m *GetNodeResponse) CloneVT() *GetNodeResponse {
 	r.ProcessId = m.ProcessId
 	r.HttpAddress = m.HttpAddress
 	r.CutOff = m.CutOff
+	r.HostSentSegmentCount = m.HostSentSegmentCount
 	if rhs := m.UnavailableReplicas; rhs != nil {
 		tmpContainer := make([]*ShardStatus, len(rhs))
 		for k, v := range rhs {
@@ -1241,6 +1242,9 @@ func (this *GetNodeResponse) EqualVT(that *GetNodeResponse) bool {
 		return false
 	}
 	if this.CutOff != that.CutOff {
+		return false
+	}
+	if this.HostSentSegmentCount != that.HostSentSegmentCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2647,6 +2651,13 @@ func (m *GetNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostSentSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostSentSegmentCount))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.CutOff {
 		i--
@@ -4421,6 +4432,9 @@ func (m *GetNodeResponse) SizeVT() (n int) {
 	}
 	if m.CutOff {
 		n += 3
+	}
+	if m.HostSentSegmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HostSentSegmentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6804,6 +6818,25 @@ func (m *GetNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CutOff = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostSentSegmentCount", wireType)
+			}
+			m.HostSentSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostSentSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11619,6 +11652,25 @@ func (m *GetNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CutOff = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostSentSegmentCount", wireType)
+			}
+			m.HostSentSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostSentSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,10 +143,13 @@ func (s *Service) describeNode(verificationID uint64) *pb.GetNodeResponse {
 		HttpAddress: s.options.HTTPAddress,
 		CpuSeconds:  cputime.Read().Seconds(),
 	}
-	// Without /proc, the memory figures stay zero.
+	// Without /proc, these figures stay zero.
 	if process, err := procfs.Self(); err == nil {
 		if memory, err := process.NewStatus(); err == nil {
 			response.RssBytes, response.PeakRssBytes = memory.VmRSS, memory.VmHWM
+		}
+		if network, err := process.Snmp(); err == nil && network.OutSegs != nil {
+			response.HostSentSegmentCount = uint64(*network.OutSegs)
 		}
 	}
 	started := s.node.Load()

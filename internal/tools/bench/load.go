@@ -93,6 +93,7 @@ func (r *run) runEvents(ctx context.Context, result *Result) error {
 // getHeadroomBytes returns how much garbage may accumulate in the driver. Each
 // collection and each page fault there adds to the measured latency.
 func (r *run) getHeadroomBytes() uint64 {
-	expectedBytes := r.options.Rate * float64(r.options.SaleCount) * r.options.Duration.Seconds() * garbageBytesPerWrite
+	expectedBytes := (r.options.Rate*float64(r.options.SaleCount) + r.options.Background.getTotalRate()) *
+		r.options.Duration.Seconds() * garbageBytesPerWrite
 	return uint64(min(expectedBytes, maxHeadroomBytes, float64(runtime.GOMAXPROCS(0))*maxHeadroomBytes/8))
 }

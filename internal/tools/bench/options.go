@@ -41,6 +41,7 @@ type Options struct {
 	BaseRate, Rate float64
 	// NeighborRate, if set, is the write rate of a quiet shard beside the sales.
 	NeighborRate float64
+	Background   BackgroundOptions
 	// Times count from the start of the load. A zero SurgeAt or SplitAt follows Duration.
 	Duration, SurgeAt, SplitAt, ReconnectAt time.Duration
 	// SurgeEnd, if set, ends the surge before the run, to show the recovery.
@@ -119,6 +120,7 @@ func NewOptions() Options {
 		ShardBytes:      256 << 20,
 		BaseRate:        2000,
 		Rate:            60_000,
+		Background:      BackgroundOptions{Rate: 2000, ShardBytes: 16 << 20},
 		Duration:        20 * time.Second,
 		ConnectionCount: 64,
 		RequestTimeout:  10 * time.Second,
@@ -154,6 +156,12 @@ func (o Options) Validate() error {
 	switch {
 	case !isRate(o.Rate) || !isRate(o.BaseRate) || o.NeighborRate != 0 && !isRate(o.NeighborRate):
 		return fmt.Errorf("--rate, --base-rate and --neighbor-rate must be from 1 to %.0f", maxRate)
+	case o.Background.ShardCount < 0 || o.Background.ShardCount > maxBackgroundShardCount:
+		return fmt.Errorf("--background-shards is %d; expected 0 to %d", o.Background.ShardCount, maxBackgroundShardCount)
+	case !isRate(o.Background.Rate):
+		return fmt.Errorf("--background-rate is %v; expected 1 to %.0f", o.Background.Rate, maxRate)
+	case o.Background.ShardBytes > maxShardBytes:
+		return fmt.Errorf("--background-shard-size is %d bytes; the limit is %d", o.Background.ShardBytes, int64(maxShardBytes))
 	case o.Duration < time.Second:
 		return fmt.Errorf("--duration is %v; expected at least 1s", o.Duration)
 	case min(o.SurgeAt, o.SplitAt, o.ReconnectAt) < 0 || max(o.SurgeAt, o.SplitAt, o.ReconnectAt) >= o.Duration:
@@ -196,8 +204,8 @@ func (o *Options) validateLocal() error {
 		local.ParentDirectory != "" || local.KeepData || local.PacketsPerSecond > 0):
 		return errors.New("--cores-per-node, --shards, --tls, --disk-throttle, --share-preload, " +
 			"--packet-rate, --freeze-automation, --node-arg, --data-dir and --keep-data need --local-nodes")
-	case local.SharePreload && (o.SaleCount > 1 || o.NeighborRate > 0 || local.ShardCount > 1):
-		return errors.New("--share-preload seeds a single shard, so it excludes --onsales, --neighbor-rate and --shards")
+	case local.SharePreload && (o.SaleCount > 1 || o.NeighborRate > 0 || o.Background.ShardCount > 0 || local.ShardCount > 1):
+		return errors.New("--share-preload seeds a single shard, so it excludes --onsales, --neighbor-rate, --background-shards and --shards")
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"net"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -14,6 +15,7 @@ import (
 type resourceSample struct {
 	clients                            client.Stats
 	driverCPUSeconds, serverCPUSeconds float64
+	packetCount                        uint64
 	// These are of the node with the most.
 	rssBytes, peakRSSBytes                     uint64
 	peakBufferMemoryBytes, peakBufferDiskBytes uint64
@@ -22,6 +24,7 @@ type resourceSample struct {
 
 func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error {
 	lastNodes := map[int]*pb.GetNodeResponse{}
+	lastSegmentCounts := map[string]uint64{}
 	var sample resourceSample
 	for second := 0; ; second++ {
 		if err := sleepFor(ctx, time.Duration(second)*time.Second-r.getTime()); err != nil {
@@ -29,7 +32,9 @@ func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error 
 		}
 		sample.clients, sample.driverCPUSeconds = r.onSales.connections.sumStats(), cputime.Read().Seconds()
 		sample.rssBytes, sample.backlogBytes = 0, 0
-		for index, node := range r.target.SampleNodes(ctx) {
+		nodes := r.target.SampleNodes(ctx)
+		sample.addPackets(nodes, lastSegmentCounts)
+		for index, node := range nodes {
 			if node != nil {
 				sample.addNode(node, lastNodes[index])
 				lastNodes[index] = node
@@ -53,6 +58,22 @@ func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error 
 			live.P99Ms = toMilliseconds(r.onSales.recorder.TakeRecentP99())
 			r.options.Observer.ObserveSecond(live, split)
 		}
+	}
+}
+
+// addPackets counts each host once, however many nodes it has. lastSegmentCounts has each host's previous reading.
+func (s *resourceSample) addPackets(nodes []*pb.GetNodeResponse, lastSegmentCounts map[string]uint64) {
+	segmentCounts := map[string]uint64{}
+	for _, node := range nodes {
+		if host, _, err := net.SplitHostPort(node.GetNode().GetAddress()); err == nil {
+			segmentCounts[host] = max(segmentCounts[host], node.HostSentSegmentCount)
+		}
+	}
+	for host, count := range segmentCounts {
+		if lastCount, isKnown := lastSegmentCounts[host]; isKnown && count > lastCount { // A reboot resets the count.
+			s.packetCount += count - lastCount
+		}
+		lastSegmentCounts[host] = count
 	}
 }
 

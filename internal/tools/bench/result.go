@@ -33,17 +33,18 @@ type Result struct {
 	Violations      []checker.Violation    `json:"violations,omitempty"`
 	CheckedRowCount int64                  `json:"checked_row_count"`
 
-	P50Ms               float64         `json:"p50_ms"`
-	P99Ms               float64         `json:"p99_ms"`
-	P999Ms              float64         `json:"p999_ms"`
-	MaxMs               float64         `json:"max_ms"`
-	WorstSecondP99Ms    float64         `json:"worst_second_p99_ms"`
-	MaxWritePauseMs     float64         `json:"max_write_pause_ms"`
-	RefusalP99Ms        float64         `json:"refusal_p99_ms"`
-	TimeToReliefSeconds *float64        `json:"time_to_relief_seconds"`
-	ReconnectSeconds    float64         `json:"reconnect_seconds,omitempty"`
-	Neighbor            *NeighborResult `json:"neighbor,omitempty"`
-	Scans               *ScanResult     `json:"scans,omitempty"`
+	P50Ms               float64           `json:"p50_ms"`
+	P99Ms               float64           `json:"p99_ms"`
+	P999Ms              float64           `json:"p999_ms"`
+	MaxMs               float64           `json:"max_ms"`
+	WorstSecondP99Ms    float64           `json:"worst_second_p99_ms"`
+	MaxWritePauseMs     float64           `json:"max_write_pause_ms"`
+	RefusalP99Ms        float64           `json:"refusal_p99_ms"`
+	TimeToReliefSeconds *float64          `json:"time_to_relief_seconds"`
+	ReconnectSeconds    float64           `json:"reconnect_seconds,omitempty"`
+	Neighbor            *NeighborResult   `json:"neighbor,omitempty"`
+	Background          *BackgroundResult `json:"background,omitempty"`
+	Scans               *ScanResult       `json:"scans,omitempty"`
 
 	SplitState          string         `json:"split_state"`
 	SplitSeconds        float64        `json:"split_seconds"`
@@ -57,13 +58,16 @@ type Result struct {
 	DialCount                   uint64  `json:"dial_count"`
 	RelayedShare                float64 `json:"relayed_share"`
 
-	PeakBufferBytes       uint64  `json:"peak_buffer_bytes"`
-	PeakBufferMemoryBytes uint64  `json:"peak_buffer_memory_bytes"`
-	PeakBufferDiskBytes   uint64  `json:"peak_buffer_disk_bytes"`
-	PeakRSSBytes          uint64  `json:"peak_rss_bytes"`
-	ServerCPUUsPerWrite   float64 `json:"server_cpu_us_per_write"`
-	DriverCPUUsPerRequest float64 `json:"driver_cpu_us_per_request"`
-	SendDelayP99Ms        float64 `json:"send_delay_p99_ms"`
+	PeakBufferBytes         uint64  `json:"peak_buffer_bytes"`
+	PeakBufferMemoryBytes   uint64  `json:"peak_buffer_memory_bytes"`
+	PeakBufferDiskBytes     uint64  `json:"peak_buffer_disk_bytes"`
+	PeakRSSBytes            uint64  `json:"peak_rss_bytes"`
+	ServerCPUUsPerWrite     float64 `json:"server_cpu_us_per_write"`
+	PacketsPerWrite         float64 `json:"packets_per_write"`
+	BaseServerCPUUsPerWrite float64 `json:"base_server_cpu_us_per_write"`
+	BasePacketsPerWrite     float64 `json:"base_packets_per_write"`
+	DriverCPUUsPerRequest   float64 `json:"driver_cpu_us_per_request"`
+	SendDelayP99Ms          float64 `json:"send_delay_p99_ms"`
 
 	Timeline []Second `json:"timeline"`
 }
@@ -127,4 +131,8 @@ type Second struct {
 	DriverCores      float64 `json:"driver_cores"`
 	RSSBytes         uint64  `json:"rss_bytes"`
 	BacklogBytes     uint64  `json:"backlog_bytes"`
+	PacketCount      uint64  `json:"packets"`
+
+	BackgroundAppliedCount int64   `json:"background_applied,omitempty"`
+	BackgroundP99Ms        float64 `json:"background_p99_ms,omitempty"`
 }

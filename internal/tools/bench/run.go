@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
 	"github.com/finchline/splitkv/internal/tools/bench/driver"
@@ -34,6 +34,7 @@ type traffic struct {
 	callerCount     int
 	connections     *pool
 	recorder        *driver.Recorder
+	report          checker.Report
 }
 
 // run is the state of one benchmark.
@@ -42,11 +43,10 @@ type run struct {
 	target  Target
 	// cluster is nil unless the target is splitkv.
 	cluster *cluster
-	report  checker.Report
-	// traffic holds onSales, and then the quiet neighbor unless that is nil.
-	onSales, neighbor *traffic
-	traffic           []*traffic
-	scans             *driver.Recorder
+	// traffic holds those of onSales, neighbor and background that are not nil.
+	onSales, neighbor, background *traffic
+	traffic                       []*traffic
+	scans                         *driver.Recorder
 	// start and stopTime bound the load.
 	start    time.Time
 	stopTime time.Duration
@@ -93,9 +93,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if result, err = r.measureTarget(ctx); err != nil {
 		return nil, err
 	}
-	result.AutomaticSplitCount, err = r.cluster.countAutomaticSplits(ctx, keys.Range{
-		Start: sales[0].GetRange().Start, End: sales[len(sales)-1].GetRange().End,
-	})
+	result.AutomaticSplitCount, err = r.cluster.countAutomaticSplits(ctx, sales)
 	return result, err
 }
 
@@ -116,27 +114,33 @@ func newRun(options Options) (*run, error) {
 	}
 	options.fillDerived()
 	r := &run{options: options, scans: driver.NewRecorder(options.LatencyLimit)}
-	addTraffic := func(t *traffic, mixName string, saleCount int, preloadBytes int64) {
+	// addTraffic numbers the Prefix and varies the Seed of saleOptions.
+	addTraffic := func(t *traffic, mixName string, saleCount int, saleOptions workload.Options) {
 		t.mix, _ = workload.FindMix(mixName) // validated
 		t.recorder = driver.NewRecorder(options.LatencyLimit)
-		r.traffic = append(r.traffic, t)
-		for range saleCount {
-			number := len(r.listSales())
-			sale := workload.NewSale(workload.Options{
-				Prefix: fmt.Sprintf("%s/%03d/", options.KeyPrefix, number), Mix: t.mix, Seed: options.Seed + uint64(number)<<32,
-				PreloadBytes: preloadBytes, Report: &r.report,
-			})
+		firstNumber, prefix := len(r.listSales()), saleOptions.Prefix
+		for number := firstNumber; number < firstNumber+saleCount; number++ {
+			saleOptions.Prefix, saleOptions.Seed = fmt.Sprintf("%s/%03d/", prefix, number), options.Seed+uint64(number)<<32
+			saleOptions.Mix, saleOptions.Report = t.mix, &t.report
+			sale := workload.NewSale(saleOptions)
 			sale.SetMassExpiryTime(options.SplitAt)
 			t.sales = append(t.sales, sale)
 		}
+		r.traffic = append(r.traffic, t)
 	}
 	r.onSales = &traffic{
 		baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount, callerCount: options.CallerCount,
 	}
-	addTraffic(r.onSales, options.Mix, options.SaleCount, options.ShardBytes)
+	addTraffic(r.onSales, options.Mix, options.SaleCount, workload.Options{Prefix: options.KeyPrefix, PreloadBytes: options.ShardBytes})
 	if rate := options.NeighborRate; rate > 0 {
 		r.neighbor = &traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount}
-		addTraffic(r.neighbor, neighborMix, 1, neighborPreloadBytes)
+		addTraffic(r.neighbor, neighborMix, 1, workload.Options{Prefix: options.KeyPrefix, PreloadBytes: neighborPreloadBytes})
+	}
+	if background := options.Background; background.ShardCount > 0 {
+		r.background = &traffic{baseRate: background.Rate, rate: background.Rate, connectionCount: backgroundConnectionCount}
+		addTraffic(r.background, backgroundMix, background.ShardCount, workload.Options{
+			Prefix: backgroundKeyMark + options.KeyPrefix, PreloadBytes: background.ShardBytes, SeatRowCount: backgroundSeatRowCount,
+		})
 	}
 	return r, nil
 }
@@ -144,8 +148,9 @@ func newRun(options Options) (*run, error) {
 // listSales returns all sales in key order.
 func (r *run) listSales() (sales []*workload.Sale) {
 	for _, t := range r.traffic {
-		sales = slices.Concat(sales, t.sales)
+		sales = append(sales, t.sales...)
 	}
+	slices.SortFunc(sales, func(a, b *workload.Sale) int { return bytes.Compare(a.GetRange().Start, b.GetRange().Start) })
 	return sales
 }
 

@@ -35,9 +35,10 @@ func (c *cluster) findBusiestShard(ctx context.Context, keyRange keys.Range) (*p
 	}), nil
 }
 
-// separateSales gives each sale but the first a shard that starts with it, and
-// spreads those shards over the nodes.
+// separateSales gives each sale but the first a shard that starts with it. If that takes a split, it
+// spreads the shards over the nodes, which also exempts them from relief for placement.PinDuration.
 func (c *cluster) separateSales(ctx context.Context, sales []*workload.Sale) error {
+	hasSplit := false
 	for _, sale := range sales[1:] {
 		key := sale.GetRange().Start
 		err := adminclient.Poll(ctx, func() (bool, error) {
@@ -46,6 +47,7 @@ func (c *cluster) separateSales(ctx context.Context, sales []*workload.Sale) err
 				shard.Split.GetState() == pb.Split_STATE_RUNNING {
 				return err == nil && bytes.Equal(shard.Route.Shard.Start, key), err
 			}
+			hasSplit = true
 			_, err = c.admin.SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard.Route.Shard.Id, Key: key})
 			if status.Code(err) == codes.NotFound { // the listing predates a split
 				return false, nil
@@ -56,6 +58,9 @@ func (c *cluster) separateSales(ctx context.Context, sales []*workload.Sale) err
 			return fmt.Errorf("start a shard at key %q: %w", key, err)
 		}
 	}
+	if !hasSplit {
+		return nil
+	}
 	request := &pb.ScatterRequest{Start: sales[0].GetRange().Start, End: sales[len(sales)-1].GetRange().End}
 	return adminclient.Poll(ctx, func() (bool, error) {
 		response, err := c.admin.Scatter(ctx, request)
@@ -63,12 +68,13 @@ func (c *cluster) separateSales(ctx context.Context, sales []*workload.Sale) err
 	})
 }
 
-// countAutomaticSplits counts the completed automatic splits in keyRange.
-func (c *cluster) countAutomaticSplits(ctx context.Context, keyRange keys.Range) (count int, err error) {
+// countAutomaticSplits counts the completed automatic splits within sales.
+func (c *cluster) countAutomaticSplits(ctx context.Context, sales []*workload.Sale) (count int, err error) {
 	err = adminclient.Poll(ctx, func() (bool, error) {
 		listing, err := c.admin.ListSplits(ctx, &pb.ListSplitsRequest{})
 		for _, split := range listing.GetSplits() {
-			if split.Automatic && split.State == pb.Split_STATE_COMPLETED && keyRange.Contains(split.Key) {
+			containsKey := func(sale *workload.Sale) bool { return sale.GetRange().Contains(split.Key) }
+			if split.Automatic && split.State == pb.Split_STATE_COMPLETED && slices.ContainsFunc(sales, containsKey) {
 				count++
 			}
 		}

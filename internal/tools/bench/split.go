@@ -162,7 +162,7 @@ func (r *run) checkVerifications(ctx context.Context, split *SplitResult) error 
 			r.options.reportEvent("Node ID %d could not verify split %d: %s", verification.NodeId, split.ID, verification.Error)
 		default:
 			detail := fmt.Sprintf("split %d on node ID %d: %s", split.ID, verification.NodeId, verification.Error)
-			r.report.Add([]byte(split.Key), &checker.Violation{Kind: checker.SplitMismatch, Detail: detail})
+			r.onSales.report.Add([]byte(split.Key), &checker.Violation{Kind: checker.SplitMismatch, Detail: detail})
 		}
 	}
 	return nil

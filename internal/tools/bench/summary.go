@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/finchline/splitkv/internal/tools/bench/checker"
 )
 
 const (
@@ -28,6 +30,7 @@ func divideRounded[A, B int64 | uint64 | float64](dividend A, divisor B) float64
 func (r *run) describeSecond(second int) Second {
 	from := time.Duration(second) * time.Second
 	summary := r.onSales.recorder.Summarize(from, from+time.Second)
+	background := r.summarizeBackground(from, from+time.Second)
 	before, after := &r.samples[second], &r.samples[second+1]
 	return Second{
 		Second: second, AppliedCount: summary.AppliedCount, ConflictCount: summary.ConflictCount, ReadCount: summary.ReadCount,
@@ -39,7 +42,8 @@ func (r *run) describeSecond(second int) Second {
 		RelayedShare:     computeRelayedShare(before, after), DialCount: after.clients.DialCount - before.clients.DialCount,
 		ServerCores: divideRounded(after.serverCPUSeconds-before.serverCPUSeconds, 1.0),
 		DriverCores: divideRounded(after.driverCPUSeconds-before.driverCPUSeconds, 1.0),
-		RSSBytes:    after.rssBytes, BacklogBytes: after.backlogBytes,
+		RSSBytes:    after.rssBytes, BacklogBytes: after.backlogBytes, PacketCount: after.packetCount - before.packetCount,
+		BackgroundAppliedCount: background.AppliedCount, BackgroundP99Ms: toMilliseconds(background.P99),
 	}
 }
 
@@ -60,9 +64,14 @@ func (r *run) fillResult(result *Result) {
 	result.ShardBytes = options.ShardBytes
 	result.SharedPreload = options.Local.SharePreload
 	result.SurgeAtSeconds, result.DurationSeconds = toSeconds(options.SurgeAt), toSeconds(r.stopTime)
-	result.ViolationCounts, result.Violations = r.report.Summarize()
-	for _, count := range result.ViolationCounts {
-		result.ViolationCount += count
+	result.ViolationCounts = map[checker.Kind]int64{}
+	for _, t := range r.traffic {
+		counts, examples := t.report.Summarize()
+		result.Violations = append(result.Violations, examples...)
+		for kind, count := range counts {
+			result.ViolationCounts[kind] += count
+			result.ViolationCount += count
+		}
 	}
 	r.fillTraffic(result)
 	r.fillResources(result)
@@ -84,7 +93,7 @@ func (r *run) fillTraffic(result *Result) {
 	result.RefusalP99Ms = toMilliseconds(recorder.GetRefusalP99())
 	result.SendDelayP99Ms = toMilliseconds(recorder.GetSendDelayP99())
 	result.TimeToReliefSeconds = toOptionalSeconds(recorder.FindReliefTime(surgeAt, r.stopTime, reliefStableDuration))
-	result.Scans = r.describeScans()
+	result.Scans, result.Background = r.describeScans(), r.describeBackground()
 	if r.neighbor != nil {
 		surge, whole := r.neighbor.recorder.Summarize(surgeAt, r.getSurgeEnd()), r.neighbor.recorder.Summarize(0, endOfRun)
 		result.Neighbor = &NeighborResult{
@@ -117,9 +126,21 @@ func (r *run) fillResources(result *Result) {
 	result.DialCount = last.clients.DialCount - first.clients.DialCount
 	result.PeakBufferMemoryBytes, result.PeakBufferDiskBytes = last.peakBufferMemoryBytes, last.peakBufferDiskBytes
 	result.PeakBufferBytes, result.PeakRSSBytes = last.peakBufferMemoryBytes+last.peakBufferDiskBytes, last.peakRSSBytes
-	result.ServerCPUUsPerWrite = divideRounded((last.serverCPUSeconds-first.serverCPUSeconds)*1e6, counts.AppliedCount)
+	result.ServerCPUUsPerWrite, result.PacketsPerWrite = r.computeWriteCost(surgeSecond, lastSecond)
+	// The first third of the time before the surge is the warm-up.
+	baseEndSecond := min(int(r.options.SurgeAt.Seconds()), lastSecond)
+	result.BaseServerCPUUsPerWrite, result.BasePacketsPerWrite = r.computeWriteCost(baseEndSecond/3, baseEndSecond)
 	requestCount := counts.AppliedCount + counts.ConflictCount + counts.ReadCount + counts.FailedCount + counts.UnknownCount
 	result.DriverCPUUsPerRequest = divideRounded((last.driverCPUSeconds-first.driverCPUSeconds)*1e6, requestCount)
+}
+
+// computeWriteCost divides what the servers used between two samples by the applied writes of the sales and the background shards.
+func (r *run) computeWriteCost(firstSecond, lastSecond int) (cpuMicros, packetCount float64) {
+	first, last := &r.samples[firstSecond], &r.samples[lastSecond]
+	from, to := time.Duration(firstSecond)*time.Second, time.Duration(lastSecond)*time.Second
+	writeCount := r.onSales.recorder.Summarize(from, to).AppliedCount + r.summarizeBackground(from, to).AppliedCount
+	return divideRounded((last.serverCPUSeconds-first.serverCPUSeconds)*1e6, writeCount),
+		divideRounded(last.packetCount-first.packetCount, writeCount)
 }
 
 func (r *run) fillEvents(result *Result) {

@@ -75,6 +75,9 @@ func (f *onSaleFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.KeyPrefix, "key-prefix", "", "start of every key; must be unused (default made from the seed)")
 	flags.IntVar(&f.SaleCount, "onsales", f.SaleCount, "simultaneous on-sales, each on a shard of its own")
 	flags.Float64Var(&f.NeighborRate, "neighbor-rate", 0, "writes per second on a quiet shard that is measured apart")
+	flags.IntVar(&f.Background.ShardCount, "background-shards", 0, "other shards that carry a steady load, which is measured apart")
+	flags.Float64Var(&f.Background.Rate, "background-rate", f.Background.Rate, "writes per second on each background shard")
+	flags.Var((*byteSize)(&f.Background.ShardBytes), "background-shard-size", "keys and values preloaded for each background shard")
 	flags.StringVar(&f.Interface, "interface", f.Interface,
 		"stream (the Go client); or, without routes or retries, unary (plain gRPC) or frames (a lean client)")
 	flags.BoolVar(&f.NaiveClients, "naive-clients", false, "retry at once, to provoke a retry storm")

@@ -88,8 +88,13 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 		printField(output, "Quiet neighbor", "%s applied, p99 %.1f ms, worst second %.1f ms, %d failed",
 			formatRate(n.AppliedPerSecond), n.P99Ms, n.WorstSecondP99Ms, n.FailedCount)
 	}
-	printField(output, "Servers", "%.1f us of CPU per write, peak RSS %s, peak buffer %s in memory and %s on disk",
-		r.ServerCPUUsPerWrite,
+	if b := r.Background; b != nil {
+		printField(output, "Background", "%d shards, %s offered, %s applied, p99 %.1f ms, worst second %.1f ms, %d failed, %d unknown",
+			b.ShardCount, formatRate(b.OfferedPerSecond), formatRate(b.AppliedPerSecond), b.P99Ms, b.WorstSecondP99Ms, b.FailedCount, b.UnknownCount)
+		printField(output, "Before the surge", "%.1f us of CPU and %.1f packets per write", r.BaseServerCPUUsPerWrite, r.BasePacketsPerWrite)
+	}
+	printField(output, "Servers", "%.1f us of CPU and %.1f packets per write, peak RSS %s, peak buffer %s in memory and %s on disk",
+		r.ServerCPUUsPerWrite, r.PacketsPerWrite,
 		humanize.IBytes(r.PeakRSSBytes), humanize.IBytes(r.PeakBufferMemoryBytes), humanize.IBytes(r.PeakBufferDiskBytes))
 	printField(output, "Driver", "%.1f us of CPU per request, p99 send delay %.1f ms", r.DriverCPUUsPerRequest, r.SendDelayP99Ms)
 	printBenchVerdict(output, r)

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type Options struct {
 	Seed   uint64
 	// PreloadBytes is the size of the preloaded keys and values.
 	PreloadBytes int64
+	// SeatRowCount, if set, limits each generator's rows of seats.
+	SeatRowCount int
 	Report       *checker.Report
 }
 
@@ -48,6 +51,7 @@ type Execute func(context.Context, *pb.Request) (*pb.Response, error)
 
 // NewSale returns a sale whose keys are all absent.
 func NewSale(options Options) *Sale {
+	options.Mix.seatRowCount = cmp.Or(options.SeatRowCount, options.Mix.seatRowCount)
 	s := &Sale{options: options}
 	s.layout = layout{prefix: options.Prefix, mix: &s.options.Mix, cartsPerSection: 1}
 	cartBytes := int64(len(s.layout.appendKey(nil, address{})) + valueBytes)
