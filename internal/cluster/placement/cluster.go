@@ -146,18 +146,19 @@ type Reason string
 
 // The reasons for an Action.
 const (
-	ReasonStuckMove   Reason = "stuck move"
-	ReasonDeadNode    Reason = "dead node"
-	ReasonDrain       Reason = "drain"
-	ReasonVoterCount  Reason = "voter count"
-	ReasonDiversity   Reason = "shared machine or zone"
-	ReasonCPU         Reason = "saturated CPU"
-	ReasonDisk        Reason = "saturated disk"
-	ReasonNetwork     Reason = "saturated network"
-	ReasonOrderedStep Reason = "saturated ordered step"
-	ReasonDiskSpace   Reason = "disk space"
-	ReasonBalance     Reason = "balance"
-	ReasonScatter     Reason = "scatter"
+	ReasonStuckMove    Reason = "stuck move"
+	ReasonNodeReturned Reason = "node returned"
+	ReasonDeadNode     Reason = "dead node"
+	ReasonDrain        Reason = "drain"
+	ReasonVoterCount   Reason = "voter count"
+	ReasonDiversity    Reason = "shared machine or zone"
+	ReasonCPU          Reason = "saturated CPU"
+	ReasonDisk         Reason = "saturated disk"
+	ReasonNetwork      Reason = "saturated network"
+	ReasonOrderedStep  Reason = "saturated ordered step"
+	ReasonDiskSpace    Reason = "disk space"
+	ReasonBalance      Reason = "balance"
+	ReasonScatter      Reason = "scatter"
 )
 
 // Action is one decision about one shard.

@@ -57,6 +57,10 @@ type shardHistory struct {
 	backlogStart, backlogEnd time.Duration
 	backlogLeader            ids.NodeID
 
+	// abandonedMove is the last move that was given up, at abandonTime.
+	abandonedMove Action
+	abandonTime   time.Duration
+
 	backOff, retryTime time.Duration
 	pinnedUntil        time.Duration
 	vacated            []ids.NodeID
@@ -79,7 +83,11 @@ func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 	c.updateStalls(now, cluster)
 	c.estimateChildLoads(now, cluster)
 	for id, history := range c.shards { // The iterations are independent, so map order has no effect.
-		if s := cluster.findShard(id); s == nil || !c.observeShard(now, s, history) {
+		s := cluster.findShard(id)
+		if s == nil || s.Splitting {
+			c.clearYieldedMove(now, history)
+		}
+		if s == nil || !c.observeShard(now, s, history) {
 			delete(c.shards, id)
 		}
 	}
@@ -201,6 +209,9 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 		}
 		hasSucceeded = from == nil && (action.To == 0 || to != nil)
 		wasGivenUp := !hasSucceeded && (action.hasBegun || s.Generation > action.generation && !s.IsMoving())
+		if wasGivenUp {
+			history.abandonedMove, history.abandonTime = action.Action, now
+		}
 		if hasFailed = hasFailed || wasGivenUp; hasSucceeded || wasGivenUp && !s.Splitting {
 			c.recordTargetResult(now, action.Action, hasSucceeded)
 		}
@@ -213,6 +224,15 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 		c.recordFailure(now, history, action.Action)
 	}
 	return hasSucceeded || hasFailed
+}
+
+// clearYieldedMove is for a shard that splits. A report can show the cancelled move
+// before the split, and its target must not be avoided for that.
+func (c *Controller) clearYieldedMove(now time.Duration, history *shardHistory) {
+	if history.abandonedMove.To != 0 && now-history.abandonTime < startTimeout {
+		c.recordTargetResult(now, history.abandonedMove, true)
+	}
+	history.abandonedMove = Action{}
 }
 
 func (c *Controller) recordTargetResult(now time.Duration, action Action, hasSucceeded bool) {

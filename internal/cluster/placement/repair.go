@@ -1,16 +1,21 @@
 package placement
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // repair starts the mandatory actions. Shards that are short of a voter get
-// the free slots first, and the system shard is the first of those.
+// the free slots first: the system shard, and then the hottest.
 func (p *planner) repair() {
 	for _, s := range p.shards {
-		p.cancelStuckMove(s)
+		if reason := p.findCancelReason(s); reason != "" {
+			p.start(s, CancelMove, nil, nil, reason)
+		}
 	}
 	availableCount, machines, zones := 0, labelSet{}, labelSet{}
 	for _, n := range p.nodes {
@@ -20,10 +25,8 @@ func (p *planner) repair() {
 			zones.add(n.Zone)
 		}
 	}
-	for _, s := range p.shards {
-		if !s.busy {
-			p.restoreVoters(s, min(ReplicationFactor, availableCount))
-		}
+	for _, s := range p.listDegradedShards() {
+		p.restoreVoters(s, min(ReplicationFactor, availableCount))
 	}
 	for _, s := range p.shards {
 		if !s.busy {
@@ -46,17 +49,59 @@ func (l *labelSet) add(label string) {
 	}
 }
 
-func (p *planner) cancelStuckMove(s *shard) {
+// findCancelReason returns why the moves of s must end, or "".
+func (p *planner) findCancelReason(s *shard) Reason {
 	if s.leader == nil || s.backingOff || s.hasInFlight(CancelMove) {
-		return
+		return ""
 	}
 	for _, replica := range s.Replicas {
 		n := p.findNode(replica.NodeID())
 		if n != nil && !replica.IsVoter() && (!n.isAvailable() || n.isLowOnDisk()) {
-			p.start(s, CancelMove, nil, nil, ReasonStuckMove)
-			return
+			return ReasonStuckMove
 		}
 	}
+	// A voter that has returned races its replacement, so the shard is whole at the earlier of their finishes.
+	for _, move := range s.inFlight {
+		if move.Reason == ReasonDeadNode && s.FindReplicaOnNode(move.To).GetRole() == pb.Replica_ROLE_LEARNER &&
+			p.findNode(move.From).isAvailable() && s.hasCurrentReplica(move.From) {
+			return ReasonNodeReturned
+		}
+	}
+	return ""
+}
+
+func (s *Shard) hasCurrentReplica(id ids.NodeID) bool {
+	return slices.ContainsFunc(s.Progress, func(replica *pb.ReplicaStatus) bool { return ids.NodeID(replica.NodeId) == id && replica.Current })
+}
+
+// isRepair reports whether action, which runs on s, is one that repair starts.
+// The reason of an earlier Controller's move is lost, so the replaced voter decides.
+func (s *Shard) isRepair(action Action) bool {
+	switch action.Reason {
+	case ReasonDeadNode, ReasonVoterCount, ReasonDrain, ReasonDiversity:
+		return action.Kind == MoveReplica
+	case "":
+		return !s.hasCurrentReplica(action.From)
+	default:
+		return false
+	}
+}
+
+// listDegradedShards returns the shards that may need a voter and can take an action, the most urgent first.
+func (p *planner) listDegradedShards() (degraded []*shard) {
+	for _, s := range p.shards {
+		if !s.busy && (len(s.voters) < ReplicationFactor || !s.hasAvailableVoters()) {
+			degraded = append(degraded, s)
+		}
+	}
+	getUrgency := func(s *shard) float64 {
+		if s.ShardID() == ids.SystemShard {
+			return math.Inf(1)
+		}
+		return s.leaderWork[requestCost]
+	}
+	slices.SortStableFunc(degraded, func(a, b *shard) int { return cmp.Compare(getUrgency(b), getUrgency(a)) })
+	return degraded
 }
 
 // restoreVoters replaces a dead voter, or adds one if s has fewer than voterCount.
@@ -112,7 +157,23 @@ func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
 	}
 	to, conflicts := p.getRepairTargets().find(s, from, 0)
 	if to != nil && (from == nil || conflicts/machineConflict <= s.countConflicts(from, from)/machineConflict) {
+		p.startRepair(s, from, to, reason)
+	}
+}
+
+// startRepair leaves the choice of the source to the leader, unless a follower sends fewer snapshots.
+func (p *planner) startRepair(s *shard, from, to *node, reason Reason) {
+	source := s.leader
+	for _, n := range s.voters {
+		if n != from && n.sendSlots < source.sendSlots && n.hasSendSlot() &&
+			n.Health == Live && n.isHealthy() && n.overload == nil && s.hasCurrentReplica(n.getID()) {
+			source = n
+		}
+	}
+	if source == s.leader {
 		p.start(s, MoveReplica, from, to, reason)
+	} else if p.hasBudget() && !to.isFull {
+		p.addAction(s, Action{Kind: MoveReplica, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Source: source.getID(), Reason: reason})
 	}
 }
 

@@ -23,10 +23,10 @@ const (
 	soleShardShare = 0.8
 )
 
-// canSplit holds during a move for balance, which the leader then cancels.
+// canSplit holds during a move for balance or repair, which the leader then cancels.
 func (s *shard) canSplit() bool {
 	return s.maySplit && s.leader != nil && !s.isSplitting() && !s.hasNewAction &&
-		!slices.ContainsFunc(s.running, func(action Action) bool { return action.Reason != ReasonBalance })
+		!slices.ContainsFunc(s.running, func(action Action) bool { return action.Reason != ReasonBalance && !s.isRepair(action) })
 }
 
 func (s *shard) isSplitting() bool { return s.Splitting || s.hasInFlight(SplitShard) }

@@ -89,12 +89,9 @@ func TestMoveWaitsWhileALargeSnapshotIsReread(t *testing.T) {
 	require.Contains(t, f.Decide(f.View, 2*time.Hour).FailureReason, "no progress")
 }
 
-func TestOnlyRepairDoesNotYieldToSplit(t *testing.T) {
-	require.False(t, CanYield(startMove(t, 0).View))
-	f := startMove(t, 3)
-	require.True(t, CanYield(f.View))
-	f.progressByNode[3] = Progress{}
-	require.False(t, CanYield(f.View))
+func TestLearnersYieldToSplit(t *testing.T) {
+	require.True(t, CanYield(startMove(t, 0).Shard))
+	require.True(t, CanYield(startMove(t, 3).Shard))
 }
 
 func TestLearnerNamesItsSource(t *testing.T) {
@@ -148,7 +145,7 @@ func TestLearnersCatchUpSideBySideAndSwapOneAtATime(t *testing.T) {
 		f.progressByNode[node] = currentProgress
 		f.Shard = f.Decide(f.View, 0).Change.Next
 		require.Equal(t, node, FindRole(f.Shard, pb.Replica_ROLE_INCOMING).NodeId)
-		require.False(t, CanYield(f.View))
+		require.False(t, CanYield(f.Shard))
 		require.Error(t, f.applyMove(&peerpb.Move{FromNodeId: 1, ToNodeId: 6, ConcurrentNodeIds: []uint64{4, 5}}))
 		f.Shard = f.Decide(f.View, 0).Change.Next
 	}

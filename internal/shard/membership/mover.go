@@ -82,13 +82,9 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 	return nil, fmt.Errorf("shard %d would have no live majority without its replica on node %d", shard.Id, move.FromNodeId)
 }
 
-// CanYield reports whether a split may cancel the shard's moves. A repair, which
-// adds a voter or runs while one is down, comes first.
-func CanYield(view View) bool {
-	return view.Shard.IsMoving() && !raftgroup.IsJoint(view.Shard) && !slices.ContainsFunc(view.Shard.Replicas, func(member *pb.Replica) bool {
-		return member.IsVoter() && !view.GetProgress(member).IsLive || !member.IsVoter() && member.ReplacesReplicaId == 0
-	})
-}
+// CanYield reports whether shard has moves that a split may cancel. Repairs yield
+// too: one takes minutes, whereas the children are repaired side by side, hottest first.
+func CanYield(shard *pb.Shard) bool { return shard.IsMoving() && !raftgroup.IsJoint(shard) }
 
 // chooseSource returns the voter that sends a learner its store: the one on requestedNode, if any.
 // Otherwise it is one of listSources. A snapshot costs its sender CPU, so a leader leaves it to a follower that has clearly more.

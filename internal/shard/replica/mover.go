@@ -66,7 +66,7 @@ func (m *mover) start(move *peerpb.Move, done func(error)) {
 
 // listYieldingChanges returns the changes that cancel the moves that have begun, unless a split must wait for those.
 func (m *mover) listYieldingChanges() []*membership.Change {
-	if view := m.getView(); m.leader.replica.applied.Shard.IsMoving() && membership.CanYield(view) {
+	if view := m.getView(); m.leader.replica.applied.Shard.IsMoving() && membership.CanYield(view.Shard) {
 		return membership.RemoveLearners(view.Shard)
 	}
 	return nil

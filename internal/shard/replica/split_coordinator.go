@@ -92,21 +92,22 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	if err := cmp.Or(reshard.CheckRequest(request, l.shared.Host.GetClusterVersion()), c.checkKeys(request.ListKeys())); err != nil {
 		return err
 	}
-	if err := reshard.CheckBegin(l.mover.getYieldedShard(), applied.Split); err != nil {
+	parent := l.mover.getYieldedShard()
+	if err := reshard.CheckBegin(parent, applied.Split); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if c.isStarting {
 		return status.Errorf(codes.FailedPrecondition, "shard %d is already starting a split", applied.Shard.Id)
 	}
 	liveCount := 0
-	for _, member := range applied.Shard.Replicas {
+	for _, member := range parent.Replicas {
 		if l.shared.Peers.IsLive(member.NodeID()) {
 			liveCount++
 		}
 	}
-	if liveCount <= len(applied.Shard.Replicas)/2 {
+	if liveCount <= len(parent.Replicas)/2 {
 		return status.Errorf(codes.FailedPrecondition, "only %d of shard %d's %d replicas are live",
-			liveCount, applied.Shard.Id, len(applied.Shard.Replicas))
+			liveCount, parent.Id, len(parent.Replicas))
 	}
 	return c.checkResources(request.Cut, request.CountChildren())
 }
