@@ -12,13 +12,16 @@ import (
 const MaxLineBytes = 8 << 20
 
 // LineParser decodes the lines of an import. Its zero value is ready.
-type LineParser struct{}
+type LineParser struct{ scanner lineScanner }
 
 // ParseLine is ParseRecord for a line that may be blank. The key and the
 // value of record may alias line, and are valid until the next call.
 func (p *LineParser) ParseLine(line []byte, record *pb.Record) (isBlank bool, _ error) {
 	if len(line) > MaxLineBytes {
 		return false, explainLineError(line, fmt.Errorf("longer than the limit of %d bytes", MaxLineBytes))
+	}
+	if p.scanner.scanRecord(line, record) {
+		return false, nil
 	}
 	if IsBlank(line) {
 		return true, nil

@@ -37,3 +37,39 @@ func TestExpiryAcceptsEveryFormOfOffset(t *testing.T) {
 		require.EqualValues(t, 1, record.ExpiresAt.Unix())
 	}
 }
+
+var ordinaryLines = []string{
+	`{"key":"cart/0123456789","value":"","version":0}`,
+	` { "value" : "{\"seats\": 2} é\u00e9\ud83c\udfab\\" , "\u006bey" : "k" } ` + "\r\n",
+	`{"key_base64":"AP8=","value_base64":"\/wAK","version":41,"expires_at":"2030-01-02T15:04:05.0000069Z"}`,
+}
+
+func TestScannerAcceptsOrdinaryLines(t *testing.T) {
+	for _, line := range ordinaryLines {
+		require.True(t, new(lineScanner).scanRecord([]byte(line), new(pb.Record)), line)
+	}
+}
+
+func FuzzParseLine(f *testing.F) {
+	for _, line := range ordinaryLines {
+		f.Add([]byte(line))
+	}
+	for _, ending := range []string{
+		`"",}`, `""}}`, `"\ud83c"}`, "\"\t\"}", "\"\xff\"}", `null}`, `"","key_base64":"aw=="}`, `"","version":01}`, `"","version":1.5}`,
+		`"","version":18446744073709551615}`, `"","expires_at":"0001-01-01T00:00:00.0000001Z"}`, `"","expires_at":"9999-12-31T23:00:00-05:00"}`,
+	} {
+		f.Add([]byte(`{"key":"k","value":` + ending))
+	}
+	f.Fuzz(func(t *testing.T, line []byte) {
+		scanned := &pb.Record{Version: 1, ExpiresAtMicros: 1}
+		if !new(lineScanner).scanRecord(line, scanned) {
+			return
+		}
+		parsed, err := ParseRecord(line)
+		require.NoError(t, err)
+		expiry, err := pb.ConvertExpiry(parsed.ExpiresAt)
+		require.NoError(t, err)
+		require.Equal(t, []any{parsed.Key, string(parsed.Value), parsed.Version, expiry},
+			[]any{string(scanned.Key), string(scanned.Value), scanned.Version, scanned.ExpiresAtMicros})
+	})
+}
