@@ -10,6 +10,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"sync"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
@@ -22,6 +23,9 @@ const (
 	// maxParserCount bounds the memory of the chunks in flight.
 	maxParserCount = 16
 )
+
+// textBuffers spares the one goroutine that reads the input the clearing of new memory.
+var textBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, chunkBytes+chunkBytes/8)) }}
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -75,7 +79,7 @@ func parseChunks(ctx context.Context, text io.Reader) iter.Seq2[*chunk, error] {
 		var readErr error
 		go func() {
 			defer close(results)
-			readErr = cutAtLineEnds(text, func(lines []byte) error {
+			readErr = cutAtLineEnds(text, func(lines *bytes.Buffer) error {
 				result := make(chan *chunk, 1)
 				select {
 				case results <- result:
@@ -96,17 +100,21 @@ func parseChunks(ctx context.Context, text io.Reader) iter.Seq2[*chunk, error] {
 	}
 }
 
-func parseChunk(text []byte) *chunk {
+func parseChunk(lines *bytes.Buffer) *chunk {
+	defer textBuffers.Put(lines)
+	text := lines.Bytes()
 	c := parseLines(text, nil)
 	c.digest, c.checksum = sha256.Sum256(text), crc32.Checksum(text, castagnoliTable)
 	return c
 }
 
 // cutAtLineEnds passes visit the whole lines of each chunkBytes of text. It stops after a line that is too long.
-func cutAtLineEnds(text io.Reader, visit func(lines []byte) error) error {
+func cutAtLineEnds(text io.Reader, visit func(lines *bytes.Buffer) error) error {
 	var partialLine []byte
 	for {
-		buffer := bytes.NewBuffer(append(make([]byte, 0, len(partialLine)+chunkBytes+bytes.MinRead), partialLine...))
+		buffer := textBuffers.Get().(*bytes.Buffer)
+		buffer.Reset()
+		buffer.Write(partialLine)
 		readBytes, err := buffer.ReadFrom(io.LimitReader(text, chunkBytes))
 		if err != nil {
 			return fmt.Errorf("read the input: %w", err)
@@ -114,10 +122,11 @@ func cutAtLineEnds(text io.Reader, visit func(lines []byte) error) error {
 		data := buffer.Bytes()
 		end := bytes.LastIndexByte(data, '\n') + 1
 		if readBytes < chunkBytes || len(data)-end > recordjson.MaxLineBytes {
-			return visit(data)
+			return visit(buffer)
 		}
 		partialLine = append(partialLine[:0], data[end:]...)
-		if err := visit(data[:end]); err != nil {
+		buffer.Truncate(end)
+		if err := visit(buffer); err != nil {
 			return err
 		}
 	}
