@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
 // digitBytes of a key fit a digit, beside their count.
@@ -45,7 +47,8 @@ func writeSorted(chunks []*chunk, writer *runWriter) error {
 	}
 	slices.Reverse(references) // The sort is stable, so each key's last line comes first.
 	s.sortByKey(references, 0)
-	for _, reference := range references {
+	for index, reference := range references {
+		s.prefetchAhead(references[index:])
 		if entry := s.getEntry(reference); !bytes.Equal(getEntryKey(entry), writer.run.lastKey) {
 			if err := writer.writeEntry(entry[:getEntryEnd(entry)]); err != nil {
 				return err
@@ -59,9 +62,19 @@ func (s *entrySorter) getEntry(r entryReference) []byte {
 	return s.chunks[r.chunkIndex].entries[r.offset:]
 }
 
+// prefetchAhead overlaps the cache misses of a loop that has yet to read the entries of remaining.
+func (s *entrySorter) prefetchAhead(remaining []entryReference) {
+	const distance, byteCount = 12, 128
+	if len(remaining) > distance {
+		entry := s.getEntry(remaining[distance])
+		prefetch.Bytes(entry[:min(len(entry), byteCount)])
+	}
+}
+
 // sortByKey takes references whose keys are equal in their first sharedBytes.
 func (s *entrySorter) sortByKey(references []entryReference, sharedBytes int) {
 	for index, reference := range references {
+		s.prefetchAhead(references[index:])
 		references[index].digit = getDigit(getEntryKey(s.getEntry(reference))[sharedBytes:])
 	}
 	s.sortByDigit(references)
