@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -19,7 +18,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	if !node.IsReady() || c.connections[node.Index].sender.isFull.Load() {
 		c.waiting.addCall(call, node, now)
 		if query := c.selector.TakeRouteQuery(now); query != nil {
-			c.startInternalCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout, now)
+			c.sendAttempt(newCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout, now, func(*pb.Response) {}), now)
 		}
 		return
 	}
@@ -32,8 +31,6 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.stats.AttemptCount++
 	connection := c.connections[node.Index]
 	call.connection, call.attemptID = connection, connection.attempts.addAttempt(call)
-	call.sendOffset, call.RequestBytes = connection.enqueuedBytes, call.byteCount
-	connection.enqueuedBytes += int64(call.byteCount)
 	if call.Request.Id = call.attemptID; call.Request.IsRelayed() {
 		c.stats.RelayedAttemptCount++
 	}
@@ -43,14 +40,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		c.updateWriteID(call, inDoubt, now)
 	}
 	c.effects.addAttempt(call)
-
-	checkDelay := c.selector.GetCheckInterval()
-	connection.unansweredSince = cmp.Or(connection.unansweredSince, now)
-	if now-max(connection.unansweredSince, connection.checkedAt) > checkDelay {
-		// The connection's earlier calls were canceled before their checks.
-		checkDelay, connection.checkedAt = 0, now
-	}
-	c.schedule.wakeCallAt(call, now+checkDelay)
+	c.schedule.wakeCallAt(call, now+nodeselect.LiveTimeoutFactor*call.retry.GetAttemptTimeout(c.config.AttemptTimeout))
 }
 
 // updateWriteID changes only Watermark and InDoubt once an attempt may have applied.
@@ -86,64 +76,31 @@ func (c *call) restartConflictedWrite(result *pb.Response) bool {
 	return true
 }
 
-// startInternalCall starts a probe or a query for routes.
-func (c *Client) startInternalCall(selection nodeselect.Call, timeout, now time.Duration) {
-	c.sendAttempt(newCall(selection, timeout, now, func(*pb.Response) {}), now)
-}
-
-// checkAttempt runs periodically while an attempt is unanswered, and at its call's deadline.
-func (c *Client) checkAttempt(call *call, now time.Duration) {
-	connection := call.connection
-	connection.unansweredSince = cmp.Or(connection.unansweredSince, now)
-	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
-	if c.isReceiverLate(connection, now) || c.isTransferring(call, now) {
-		if connection.pingedAt, connection.checkedAt = 0, now; now < call.deadline {
-			c.applyAction(call, c.selector.CheckLink(&call.Call, now), now)
-		}
-		return
-	}
-	switch c.checkLiveness(connection, now); {
-	case connection.failure != nil:
-	case now >= call.deadline:
-		c.selector.RecordTimeout(&call.Call, now)
-	default:
-		c.applyAction(call, c.selector.CheckAttempt(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now), now)
-	}
-}
-
-func (c *Client) applyAction(call *call, action nodeselect.Action, now time.Duration) {
-	switch action {
-	case nodeselect.Abandon:
-		call.rememberAttempt()
-		c.countAbandonedAttempt(call)
-		c.endAttempt(call, retry.NewLostResponse("no response from "+call.Node.Address), now)
-	case nodeselect.Probe:
-		probe, timeout := c.selector.NewProbe(&call.Call)
-		c.startInternalCall(probe, timeout, now)
-	case nodeselect.ProbeLink:
-		probe, timeout := c.selector.NewLinkProbe(&call.Call)
-		c.startInternalCall(probe, timeout, now)
-	}
+// abandonAttempt ends an attempt that its node may still answer.
+func (c *Client) abandonAttempt(call *call, now time.Duration) {
+	call.rememberAttempt()
+	c.endAttempt(call, retry.NewLostResponse("no response from "+call.Node.Address), now)
 }
 
 func (c *Client) handleResponses(connection *connection, responses []*pb.Response, now time.Duration) {
-	needsRecheck := false
+	hasNewRoute := false
 	for _, response := range responses {
 		connection.attempts.prefetchCall(response.Id)
 	}
 	for _, response := range responses {
-		if call := connection.attempts.findCall(response.Id); call == nil {
-			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
+		call := connection.attempts.findCall(response.Id)
+		if hasNewRoute = c.selector.RecordResponse(connection.node, response, call == nil, now) || hasNewRoute; response.Id != nodeselect.PingID {
+			connection.responseCount++
+		}
+		if call == nil {
 			c.handleLateResponse(connection, response)
 		} else {
-			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
 			c.recordAnswer(call, response, now)
 			c.endAttempt(call, response, now)
 		}
 	}
-	if needsRecheck {
+	if hasNewRoute {
 		c.waiting.pollQueue(unroutedKey, now)
-		c.requestRecheck(now)
 	}
 }
 
@@ -160,7 +117,9 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 	if c.config.NaiveRetries {
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
-	c.selector.RecordRetry(&call.Call, decision.AvoidNode, now)
+	if decision.AvoidNode {
+		c.selector.RecordUnavailable(&call.Call, now)
+	}
 	call.detachAttempt()
 	c.schedule.wakeCallAt(call, now+decision.Delay)
 }

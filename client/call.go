@@ -27,7 +27,6 @@ const (
 type call struct {
 	nodeselect.Call
 	done            func(*pb.Response)
-	byteCount       int
 	start, deadline time.Duration
 	retry           retry.State
 	writeID         pb.WriteID
@@ -40,7 +39,6 @@ type call struct {
 	connection *connection
 	limit      *retry.InFlightLimit
 	attemptID  uint64
-	sendOffset int64 // connection.enqueuedBytes before the attempt
 	// abandonedAttempts are the call's entries in each connection's abandonedCalls.
 	abandonedAttempts []abandonedAttempt
 
@@ -107,7 +105,7 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 	}
 	now := readClock()
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
-	call.byteCount, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
+	call.RequestBytes, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
 	c.selector.PrepareCall(&call.Call)
 
 	c.mutex.Lock()
@@ -116,7 +114,7 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 		done(refusal)
 		return nil
 	}
-	c.pendingBytes += call.byteCount
+	c.pendingBytes += call.RequestBytes
 	c.stats.RequestCount++
 	if call.retry.IsWrite {
 		c.stats.WriteCount++
@@ -131,11 +129,11 @@ func (c *Client) checkAdmission(call *call) *pb.Response {
 	switch pendingCount := len(c.schedule.calls); {
 	case c.closed:
 		return newRejection(ReasonUnavailable, closedMessage)
-	case call.byteCount > maxEncodedRequestBytes:
+	case call.RequestBytes > maxEncodedRequestBytes:
 		return newRejection(ReasonInvalid,
-			fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.byteCount, maxEncodedRequestBytes))
+			fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.RequestBytes, maxEncodedRequestBytes))
 	case pendingCount >= c.config.MaxPendingRequests ||
-		pendingCount > 0 && c.pendingBytes+call.byteCount > c.config.MaxPendingBytes:
+		pendingCount > 0 && c.pendingBytes+call.RequestBytes > c.config.MaxPendingBytes:
 		return newRejection(ReasonOverloaded, "the client has reached MaxPendingRequests or MaxPendingBytes")
 	}
 	return nil
@@ -147,13 +145,16 @@ func newRejection(reason Reason, message string) *pb.Response {
 
 // advanceCall takes the call's next step, and finishes or reschedules it.
 func (c *Client) advanceCall(call *call, now time.Duration) {
-	if call.connection != nil {
-		c.checkAttempt(call, now)
-	} else if now < call.deadline {
-		c.sendAttempt(call, now)
-	}
-	if now >= call.deadline && call.result == nil {
+	switch {
+	case now >= call.deadline:
 		c.abortCall(call, "timed out")
+	case call.connection == nil:
+		c.sendAttempt(call, now)
+	case call.connection.isProcessLate || call.Node.IsAwaitingPong():
+		// The response may be on its way. The check of the connection decides.
+		c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/3)
+	default:
+		c.abandonAttempt(call, now)
 	}
 }
 
@@ -163,7 +164,6 @@ func (c *Client) abortCall(call *call, cause string) {
 	} else if call.waitElement != nil && c.lastDialError != nil {
 		cause = fmt.Sprintf("%s without a connection (%v)", cause, c.lastDialError)
 	}
-	c.countAbandonedAttempt(call)
 	c.finishCall(call, call.retry.Abort(cause))
 }
 
@@ -178,12 +178,12 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	if call.window != nil {
 		call.window.FinishWrite(call.writeID.Sequence)
 	}
-	if call.Request.GetRoutes != nil {
+	if call.isInternal() {
 		now := readClock()
 		c.selector.EndRouteQuery(now)
 		c.waiting.pollQueue(unroutedKey, now)
 	}
-	c.pendingBytes -= call.byteCount
+	c.pendingBytes -= call.RequestBytes
 	call.result = result
 	c.effects.addResult(call)
 }

@@ -47,9 +47,10 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout bounds a call whose context has no deadline. The default is 10 s.
 	Timeout time.Duration
-	// AttemptTimeout is how long a node may leave a request unanswered before
-	// the client tries another node. After a quarter of it, the client asks
-	// another replica whether the leader has changed. The default is 1 s.
+	// Zone, if set, is the --zone of the nodes that the client prefers as its gateway.
+	Zone string
+	// AttemptTimeout bounds how long requests stay on a node that answers nothing
+	// while another node does. Most leave after three eighths of it. The default is 1 s.
 	AttemptTimeout time.Duration
 	// MaxPendingRequests and MaxPendingBytes bound the unfinished requests. A
 	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.
@@ -69,7 +70,7 @@ type Config struct {
 // Stats counts a Client's work since New.
 type Stats struct {
 	// RequestCount counts accepted requests, and AttemptCount the times they
-	// were sent, plus probes of other nodes and queries for routes.
+	// were sent, plus queries for routes.
 	RequestCount, AttemptCount uint64
 	// WriteCount and WriteAttemptCount are the part of those that are writes.
 	WriteCount, WriteAttemptCount uint64
@@ -78,7 +79,7 @@ type Stats struct {
 	RouteUpdateCount uint64
 	// DialCount counts connection attempts.
 	DialCount uint64
-	// RelayedAttemptCount is the part of AttemptCount sent while a leader advised relays.
+	// RelayedAttemptCount is the part of AttemptCount sent through a gateway because other clients were busier.
 	RelayedAttemptCount uint64
 }
 
@@ -98,23 +99,21 @@ type Client struct {
 
 	// mutex guards the rest, and every call and connection. It covers decisions
 	// only, and is released with unlock, which then runs their effects.
-	mutex            sync.Mutex
-	effects          effects
-	closed           bool
-	selector         *nodeselect.Selector
-	connections      []*connection // by Node.Index
-	schedule         schedule      // every unfinished call
-	waiting          waitQueues
-	recheck          recheckPacer
-	discardCheckTime time.Duration // when to sample the connections that have abandonedBytes
-	pendingBytes     int
-	windows          map[ids.ShardID]*retry.Window
-	budget           retry.Budget
-	limits           retry.InFlightLimits
-	clusterTime      timeReading
-	wallEpoch        ids.Timestamp // the local wall clock when readClock returned zero, which no node can mislead
-	lastDialError    error
-	stats            Stats
+	mutex         sync.Mutex
+	effects       effects
+	closed        bool
+	selector      *nodeselect.Selector
+	connections   []*connection // by Node.Index
+	schedule      schedule      // every unfinished call
+	waiting       waitQueues
+	pendingBytes  int
+	windows       map[ids.ShardID]*retry.Window
+	budget        retry.Budget
+	limits        retry.InFlightLimits
+	clusterTime   timeReading
+	wallEpoch     ids.Timestamp // the local wall clock when readClock returned zero, which no node can mislead
+	lastDialError error
+	stats         Stats
 }
 
 // New returns a Client once it has reached one of config.Endpoints. ctx bounds
@@ -131,13 +130,12 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	var id [16]byte
 	rand.Read(id[:])
 	c := &Client{
-		config:           config,
-		windows:          map[ids.ShardID]*retry.Window{},
-		idHigh:           binary.BigEndian.Uint64(id[:8]),
-		idLow:            binary.BigEndian.Uint64(id[8:]),
-		wallEpoch:        readWallEpoch(),
-		discardCheckTime: nodeselect.Never,
-		pin:              rpc.NewClusterPin(config.ClusterID),
+		config:    config,
+		windows:   map[ids.ShardID]*retry.Window{},
+		idHigh:    binary.BigEndian.Uint64(id[:8]),
+		idLow:     binary.BigEndian.Uint64(id[8:]),
+		wallEpoch: readWallEpoch(),
+		pin:       rpc.NewClusterPin(config.ClusterID),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.selector = nodeselect.New(nodeselect.Options{

@@ -48,14 +48,6 @@ func (r *timeReading) update(next timeReading, isPrompt bool) {
 	}
 }
 
-// getNodeTime returns the time that the node sent, or zero if it sent none.
-func (r *timeReading) getNodeTime() ids.Timestamp {
-	if r.epoch == 0 {
-		return 0
-	}
-	return r.epoch.Add(r.receivedAt)
-}
-
 // findLastCall returns nil unless the batch's last response is for a current attempt.
 func (b *receivedBatch) findLastCall() *call {
 	if len(b.responses) == 0 {

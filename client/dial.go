@@ -12,8 +12,8 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
@@ -69,7 +69,7 @@ func (c *Client) discoverCluster(ctx context.Context) error {
 		if socket != nil && discoveryErr != nil {
 			socket.Close()
 		} else if socket != nil {
-			addErr := c.addConnection(endpoints[index], socket)
+			addErr := c.addConnection(c.getNode(endpoints[index]), socket)
 			err, isConnected = errors.Join(err, addErr), isConnected || addErr == nil
 		}
 	}
@@ -77,6 +77,12 @@ func (c *Client) discoverCluster(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func (c *Client) getNode(address string) *nodeselect.Node {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.selector.AddNode(address)
 }
 
 func (c *Client) startDials(now time.Duration) {
@@ -90,7 +96,7 @@ func (c *Client) connectNode(node *nodeselect.Node) {
 	defer c.goroutines.Done()
 	socket, err := c.openSocket(c.lifetime, node.Address)
 	if err == nil {
-		err = c.addConnection(node.Address, socket)
+		err = c.addConnection(node, socket)
 	}
 	if err != nil {
 		c.mutex.Lock()
@@ -114,7 +120,8 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 	c.dialCount.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := rpc.DialKV(ctx, address, c.config.TLS, c.pin.GetClusterID())
+	conn, err := rpc.DialFrames(ctx, address, c.config.TLS, rpc.ProtocolKV,
+		&peerpb.Hello{ClusterId: c.pin.GetClusterID(), ClientSeed: c.idHigh | 1, ClientZone: c.config.Zone})
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +138,7 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 }
 
 // addConnection takes ownership of socket, and uses it if it has reached the client's cluster.
-func (c *Client) addConnection(address string, socket *greetedSocket) error {
+func (c *Client) addConnection(node *nodeselect.Node, socket *greetedSocket) error {
 	ctx, cancel := c.newConnectionContext(socket.Conn)
 	context.AfterFunc(ctx, func() {
 		// No call awaits these bytes, which would take a slow link's bandwidth from the next connection.
@@ -146,32 +153,32 @@ func (c *Client) addConnection(address string, socket *greetedSocket) error {
 		err = c.startReceiving(added)
 	}
 	if err == nil {
-		err = c.markReady(added, address, socket)
+		err = c.markReady(added, node, socket)
 	}
 	if err != nil {
 		cancel()
-		return fmt.Errorf("%s: %w", address, err)
+		return fmt.Errorf("%s: %w", node.Address, err)
 	}
 	return nil
 }
 
 // markReady lets calls use added, unless its receiver has already reported an error.
-func (c *Client) markReady(added *connection, address string, socket *greetedSocket) error {
+func (c *Client) markReady(added *connection, node *nodeselect.Node, socket *greetedSocket) error {
 	c.mutex.Lock()
 	defer c.unlock()
 	if added.failure != nil {
 		return added.failure
 	}
-	node, now := c.selector.AddNode(address), readClock()
+	now := readClock()
 	added.node, c.lastDialError = node, nil
-	c.recordContact(added, readBatchTime(socket.greeting, now), true)
+	c.recordTime(readBatchTime(socket.greeting, now), true)
 	c.connections = append(c.connections, make([]*connection, max(0, node.Index+1-len(c.connections)))...)
 	c.connections[node.Index] = added
 	for _, address := range socket.MemberAddresses {
 		c.selector.AddNode(address)
 	}
-	c.selector.MarkReady(node, socket.Reached.NodeID, now)
-	c.selector.RecordNodeTime(node, ids.Timestamp(socket.greeting.ClusterTimeMicros), 0, now)
+	c.selector.MarkReady(node, nodeselect.Greeting{NodeID: socket.Reached.NodeID, Release: socket.ReachedRelease, Gateways: socket.Gateways}, now)
+	c.selector.RecordAdvice(node, socket.greeting.MinDirectRate, socket.greeting.LeaderRate, now)
 	c.waiting.pollAfterChange(node, now)
 	c.closeSurplusConnection(now)
 	return nil

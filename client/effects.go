@@ -48,7 +48,7 @@ func (e *effects) sendAttempts() {
 	for next := e.firstAttempt; next != nil; {
 		call := next
 		call.Request.SetWriteID(&call.writeID)
-		if call.sender.enqueueRequest(call.Request, call.byteCount, call.deadline, call.SentAt) {
+		if call.sender.enqueueRequest(call.Request, call.RequestBytes, call.deadline, call.SentAt) {
 			unflushed = append(unflushed, call.sender)
 		}
 		call.Request.SetWriteID(nil)

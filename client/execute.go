@@ -62,21 +62,27 @@ func (c *Client) executeWithin(ctx context.Context, request *pb.Request, timeout
 
 // executeByShard covers ascending keys with requests, in parallel across shards and within one
 // timeout. executePart sends keys[start:end] and returns the length of the prefix that the shard
-// handled, which is short if the cached route was stale. Unless isRead, the rest of a part stays
-// sequential, because an import or a restore needs one load at a time in each shard.
+// handled, which is short if the cached route was stale.
 func (c *Client) executeByShard(
-	ctx context.Context, keys [][]byte, isRead bool, executePart func(start, end int, timeout time.Duration) (int, error),
+	ctx context.Context, keys [][]byte, executePart func(start, end int, timeout time.Duration) (int, error),
 ) error {
 	deadline := readClock() + min(c.getTimeout(ctx), maxReadTimeout)
+	// executeFirst leaves the routes of keys[next:end] current, as far as one page holds them.
 	executeFirst := func(start, end int) (next int, _ error) {
-		handledCount, err := executePart(start, start+c.countShardKeys(keys[start:end]), deadline-readClock())
-		if err == nil && handledCount == 0 {
+		sentCount := c.countShardKeys(keys[start:end])
+		handledCount, err := executePart(start, start+sentCount, deadline-readClock())
+		switch next = start + handledCount; {
+		case err == nil && handledCount == 0:
 			err = fmt.Errorf("node handled no key of the request that starts at %.100q", keys[start])
+		case err == nil && sentCount-handledCount > 1:
+			// If this fails, each response still brings the route of one shard.
+			query := &pb.GetRoutesRequest{Start: keys[next], End: keys[start+sentCount-1]}
+			_, _ = c.executeWithin(ctx, &pb.Request{GetRoutes: query}, deadline-readClock())
 		}
-		return start + handledCount, err
+		return next, err
 	}
-	next, isOnePart := 0, c.countShardKeys(keys) == len(keys)
-	if isOnePart {
+	next := 0
+	if c.countShardKeys(keys) == len(keys) {
 		var err error
 		if next, err = executeFirst(0, len(keys)); err != nil || next >= len(keys) {
 			return err
@@ -88,16 +94,12 @@ func (c *Client) executeByShard(
 	var lastUnknown *UnknownError
 	var executeAll func(start, end int) error
 	executeAll = func(start, end int) (err error) {
-		for {
-			if start, err = executeFirst(start, end); err != nil || start >= end {
-				break
-			}
-			// A response brings the route of one shard, so halving the rest takes a logarithmic number of round trips.
-			if isRead && c.selector.Routes.Lookup(keys[start-1]) != nil && c.selector.Routes.Lookup(keys[start]) == nil {
-				upperStart, upperEnd := start+extendToPartitionEnd(keys[start:end], (end-start+1)/2), end
-				if upperStart < upperEnd && failed.Err() == nil && group.TryGo(func() error { return executeAll(upperStart, upperEnd) }) {
-					end = upperStart
-				}
+		for start < end && err == nil {
+			partStart, partEnd := start, start+c.countShardKeys(keys[start:end])
+			if partEnd < end && failed.Err() == nil && group.TryGo(func() error { return executeAll(partStart, partEnd) }) {
+				start = partEnd
+			} else {
+				start, err = executeFirst(start, end)
 			}
 		}
 		mutex.Lock()
@@ -109,9 +111,6 @@ func (c *Client) executeByShard(
 	}
 	for next < len(keys) && failed.Err() == nil {
 		start, end := next, next+c.countShardKeys(keys[next:])
-		if isOnePart {
-			end = len(keys)
-		}
 		group.Go(func() error { return executeAll(start, end) })
 		next = end
 	}

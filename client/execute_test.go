@@ -11,11 +11,10 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/routing"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-// maxDiscoveryRoundTrips is twice the logarithm of the count of keys that connectToManyShards returns.
-const maxDiscoveryRoundTrips = 16
+// maxDiscoveryRoundTrips allows one attempt before the query for routes, and one after it.
+const maxDiscoveryRoundTrips = 2
 
 // connectToManyShards returns a client that knows none of 128 shards, and the two keys of one partition in each.
 // A key is sent again only after a response, so getSentCounts returns the round trips of each key.
@@ -65,25 +64,24 @@ func TestBatchGetDiscoversShardsInParallel(t *testing.T) {
 	}
 }
 
-func expectSerialDiscovery(t *testing.T, sentCounts map[string]int) {
+func requireParallelDiscovery(t *testing.T, sentCounts map[string]int) {
 	t.Helper()
-	roundTripCount := slices.Max(slices.Collect(maps.Values(sentCounts)))
-	knownbugs.ExpectFailure(t, "LOAD-38", roundTripCount > maxDiscoveryRoundTrips, fmt.Sprintf("128 shards took %d round trips", roundTripCount))
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(sentCounts))), maxDiscoveryRoundTrips)
 }
 
-func TestKnownBugBatchGetDiscoversChildrenSerially(t *testing.T) {
+func TestBatchGetDiscoversChildrenInParallel(t *testing.T) {
 	c, keys, getSentCounts := connectToManyShards(t, true)
 	_, err := c.BatchGet(t.Context(), keys...)
 	require.NoError(t, err)
-	expectSerialDiscovery(t, getSentCounts())
+	requireParallelDiscovery(t, getSentCounts())
 }
 
-func TestKnownBugLoadDiscoversShardsSerially(t *testing.T) {
+func TestLoadDiscoversShardsInParallel(t *testing.T) {
 	c, keys, getSentCounts := connectToManyShards(t, false)
 	var records []Record
 	for _, key := range keys {
 		records = append(records, Record{Key: key})
 	}
 	require.NoError(t, c.Load(t.Context(), records))
-	expectSerialDiscovery(t, getSentCounts())
+	requireParallelDiscovery(t, getSentCounts())
 }

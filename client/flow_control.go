@@ -13,13 +13,13 @@ func (c *call) getTimeout() time.Duration { return c.deadline - c.start }
 func (c *call) getFlow() retry.Flow {
 	return retry.Flow{
 		Shard: c.GetShardID(), IsWrite: c.Request.IsWrite(),
-		IsCostly:     c.Request.Kind().ReadsRange || c.byteCount >= admission.MinLargeWriteBytes,
+		IsCostly:     c.Request.Kind().ReadsRange || c.RequestBytes >= admission.MinLargeWriteBytes,
 		TimeoutClass: retry.GetTimeoutClass(c.getTimeout()),
 	}
 }
 
-// isInternal is true for a probe or a query for routes.
-func (c *call) isInternal() bool { return c.byteCount == 0 }
+// isInternal is true for the selector's query for routes.
+func (c *call) isInternal() bool { return c.RequestBytes == 0 }
 
 func (c *call) isWaitingForRoom() bool { return c.waitElement != nil && c.waitKey.limit != nil }
 
@@ -38,7 +38,7 @@ func (c *Client) claimRoom(call *call, now time.Duration) bool {
 	}
 	limit := c.limits.Get(call.getFlow(), now)
 	if call.attemptID == 0 && !call.isWaitingForRoom() {
-		limit.CountRequest(call.byteCount, now)
+		limit.CountRequest(call.RequestBytes, now)
 	}
 	if !limit.HasRoom(now) {
 		c.waitForRoom(call, limit, now)
@@ -48,7 +48,7 @@ func (c *Client) claimRoom(call *call, now time.Duration) bool {
 		c.abortCall(call, "timed out")
 		return false
 	}
-	limit.BeginAttempt(call.byteCount)
+	limit.BeginAttempt(call.RequestBytes)
 	call.limit = limit
 	return true
 }
@@ -77,7 +77,7 @@ func (c *Client) refuseAttempt(call *call, failure *pb.Failure, now time.Duratio
 func (c *Client) releaseRoom(call *call, response *pb.Response, now time.Duration) {
 	if limit := call.limit; limit != nil {
 		call.limit = nil
-		if limit.EndAttempt(call.byteCount, response, now); len(c.waiting.queues) > 0 {
+		if limit.EndAttempt(call.RequestBytes, response, now); len(c.waiting.queues) > 0 {
 			c.waiting.pollQueue(waitKey{limit: limit}, now)
 		}
 	}

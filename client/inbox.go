@@ -13,9 +13,9 @@ type receivedBatch struct {
 	connection *connection
 	responses  []*pb.Response
 	time       timeReading
-	// sentBatchSize is a sample of the number of requests in the connection's batches, or zero.
-	sentBatchSize int
-	err           error
+	// These are as in pb.ResponseBatch.
+	minDirectRate, leaderRate uint32
+	err                       error
 }
 
 // inbox holds the batches that arrived while the client's mutex was held. A contended
@@ -70,15 +70,9 @@ func (c *Client) handleBatch(batch receivedBatch, now time.Duration) {
 	case batch.err != nil:
 		c.dropConnection(connection, batch.err, now)
 	case connection.node != nil:
-		if batch.sentBatchSize > 0 {
-			c.selector.RecordBatch(batch.sentBatchSize)
-		}
-		var sentAt time.Duration
-		if call := batch.findLastCall(); call != nil {
-			sentAt = call.SentAt
-		}
-		c.selector.RecordNodeTime(connection.node, batch.time.getNodeTime(), sentAt, batch.time.receivedAt)
-		c.recordContact(connection, batch.time, batch.isPrompt())
+		connection.receiveTime = now
+		c.selector.RecordAdvice(connection.node, batch.minDirectRate, batch.leaderRate, now)
+		c.recordTime(batch.time, batch.isPrompt())
 		c.handleResponses(connection, batch.responses, now)
 	}
 }

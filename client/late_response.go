@@ -2,9 +2,8 @@ package client
 
 import pb "github.com/finchline/splitkv/api/splitkv/v1"
 
-// A leader that commits only a few large writes a second looks stalled to each of its clients, which
-// then repeat their attempts. A repeat waits at the end of the leader's queue. If only its response
-// counted, no write might be acknowledged for as long as that queue lasts, although they all apply.
+// A repeat waits at the end of the leader's queue, or of a link's. If only its response counted,
+// no write might be acknowledged for as long as that queue lasts, although they all apply.
 
 type abandonedAttempt struct {
 	connection *connection
@@ -34,7 +33,6 @@ func (c *call) forgetAttempts() {
 // handleLateResponse ignores every outcome but OUTCOME_APPLIED, which no other attempt can change.
 func (c *Client) handleLateResponse(connection *connection, response *pb.Response) {
 	if call := connection.abandonedCalls[response.Id]; call != nil && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
-		c.countAbandonedAttempt(call)
 		c.finishCall(call, response)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 )
 
 func TestLateResponseOfAbandonedAttemptEndsTheRead(t *testing.T) {
@@ -16,7 +15,7 @@ func TestLateResponseOfAbandonedAttemptEndsTheRead(t *testing.T) {
 	call := c.startCall(request, testTimeout/2, func(response *pb.Response) { result <- response })
 	abandoned := receive()
 	c.mutex.Lock()
-	c.applyAction(call, nodeselect.Abandon, readClock())
+	c.abandonAttempt(call, readClock())
 	c.unlock()
 	abandoned.respond(newApplied())
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)

@@ -86,7 +86,7 @@ func (c *Client) loadParts(
 		sortedVersions[positions[index]] = version
 	}
 	sortedResults := slices.Clone(results[:len(sorted)])
-	err = c.executeByShard(ctx, keys, false, func(start, end int, timeout time.Duration) (int, error) {
+	err = c.executeByShard(ctx, keys, func(start, end int, timeout time.Duration) (int, error) {
 		part := limitLoad(sorted[start:end])
 		end = start + len(part)
 		response, err := executePart(part, sortedVersions[start:end], timeout)

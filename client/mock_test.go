@@ -14,6 +14,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -48,8 +49,9 @@ type mockNode struct {
 	cluster  *mockCluster
 	listener net.Listener
 	// paused makes the node discard what it reads, pings included.
-	paused  atomic.Bool
-	sockets sync.Map
+	paused    atomic.Bool
+	sockets   sync.Map
+	pingCount atomic.Int64
 	// While handshakeGate is locked, new connections wait.
 	handshakeGate sync.RWMutex
 	// routes, if set, answers queries for routes. Otherwise the answer is one shard, on node 0 alone.
@@ -148,8 +150,11 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 			var response *pb.Response
 			if routes := n.routes.Load(); request.GetRoutes == nil {
 				response = handle(exchange{request, nodeIndex, send})
+			} else if request.Id == nodeselect.PingID {
+				n.pingCount.Add(1)
+				response = newApplied()
 			} else if query := request.GetRoutes; routes != nil {
-				response = newApplied(routes.ListFirst(keys.Range{Start: query.Start, End: query.End}, int(query.Limit))...)
+				response = newApplied(routes.ListFirst(keys.Range{Start: query.Start, End: query.End}, int(cmp.Or(query.Limit, 1024)))...)
 			} else {
 				route := n.cluster.newRoute(2, 1, "", "", 0)
 				route.Shard.Replicas, route.Addresses = route.Shard.Replicas[:1], route.Addresses[:1]

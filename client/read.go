@@ -62,7 +62,7 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 		return nil, newInvalidError(err)
 	}
 	records := make([]Record, len(keys))
-	err := c.executeByShard(ctx, sorted, true, func(start, end int, timeout time.Duration) (int, error) {
+	err := c.executeByShard(ctx, sorted, func(start, end int, timeout time.Duration) (int, error) {
 		deadline := readClock() + timeout
 		prefix, err := partitionread.ReadBatch(sorted[start:end], func(get *pb.BatchGetRequest) (*pb.Response, error) {
 			return c.executeWithin(ctx, &pb.Request{Get: get}, deadline-readClock())

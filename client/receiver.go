@@ -30,10 +30,10 @@ func (c *Client) startReceiving(connection *connection) error {
 		err := sender.socket.Receive(&batch)
 		for ; err == nil; err = sender.socket.Receive(&batch) {
 			now := readClock()
-			sentBatchSize, mustFlush := sender.countResponses(&batch.ResponseBatch, now)
+			mustFlush := sender.countResponses(&batch.ResponseBatch, now)
 			c.deliverBatch(receivedBatch{
 				connection: connection, responses: batch.Responses, time: readBatchTime(&batch.ResponseBatch, now),
-				sentBatchSize: sentBatchSize,
+				minDirectRate: batch.MinDirectRate, leaderRate: batch.LeaderRate,
 			})
 			if mustFlush {
 				sender.flush()

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
@@ -47,7 +46,7 @@ func TestLateConflictOfAbandonedAttemptIsIgnored(t *testing.T) {
 		first.Load().respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT})
 		return newApplied()
 	})
-	result := submitPut(cluster.connect(Config{AttemptTimeout: 500 * time.Millisecond}), "a")
+	result := submitPut(cluster.connect(Config{AttemptTimeout: 200 * time.Millisecond}), "a")
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
 }
 
@@ -62,7 +61,7 @@ func TestLateSuccessOfAbandonedAttemptEndsTheWrite(t *testing.T) {
 		}
 		return nil
 	})
-	c := cluster.connect(Config{AttemptTimeout: 500 * time.Millisecond})
+	c := cluster.connect(Config{AttemptTimeout: 200 * time.Millisecond})
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
 	c.mutex.Lock()
 	defer c.unlock()
@@ -139,6 +138,9 @@ func runAfterEachFault(t *testing.T, check func(*testing.T, *Client)) {
 				case e.nodeIndex == 0 && fault.Load() == faultRejects:
 					return newRejection(ReasonUnavailable, "draining")
 				case e.nodeIndex == 0 && fault.Load() == faultHolds:
+					lost := retry.NewLostResponse("the node does not reach the shard's leader")
+					lost.Routes = []*pb.Route{{Shard: route.Load().Shard}}
+					time.AfterFunc(300*time.Millisecond, func() { e.respond(lost) })
 					return nil
 				}
 				return newApplied(route.Load())
@@ -328,78 +330,19 @@ func TestRetryAvoidsFailedNodeAcrossSplit(t *testing.T) {
 	require.NotEqual(t, 1, receive().nodeIndex)
 }
 
-// The leader of a parent fails a request whose forward to a child's cut-off leader was lost.
-func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
-	c, cluster, receive := connectToLeader(t)
-	submitPut(c, "z")
-	receive().respond(newRejection(ReasonUnavailable, "the leader did not answer"))
+func TestWriteLostInGatewayIsRetriedElsewhereInDoubt(t *testing.T) {
+	c, _, receive := connectToLeader(t)
+	submitPut(c, "a")
+	receive().respond(retry.NewLostResponse("the node does not reach the shard's leader"))
 	second := receive()
-	c.mutex.Lock()
-	defer c.unlock()
-	node := c.selector.AddNode(cluster.nodes[second.nodeIndex].listener.Addr().String())
-	call := &c.connections[node.Index].attempts.findCall(second.Id).Call
-	deadline := call.SentAt + c.config.AttemptTimeout/2
-	require.NotEqual(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline-1))
-	require.Equal(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline))
+	require.NotEqual(t, 1, second.nodeIndex)
+	require.True(t, second.WriteID().InDoubt)
 }
 
-// stallCalls lets a check interval pass for the unanswered attempts.
+// stallCalls lets a quarter of the AttemptTimeout pass for the unanswered attempts.
 func stallCalls(c *Client) {
-	clockOffset.Add(int64(c.selector.GetCheckInterval()))
+	clockOffset.Add(int64(c.config.AttemptTimeout / 4))
 	c.handleTimer()
-}
-
-func TestProbeMovesWritesOnlyFromDeposedLeader(t *testing.T) {
-	for name, isDeposed := range map[string]bool{"deposed": true, "busy": false} {
-		t.Run(name, func(t *testing.T) {
-			c, cluster, receive := connectToLeader(t)
-			const writeCount = 100 // more than the retry budget holds
-			for range writeCount {
-				submitPut(c, "z")
-				require.Equal(t, 1, receive().nodeIndex)
-			}
-			attemptCount := c.Stats().WriteAttemptCount
-			stallCalls(c)
-			probe := receive()
-			require.NotNil(t, probe.Get)
-			require.NotEqual(t, 1, probe.nodeIndex)
-
-			route := cluster.newRoute(2, 1, "", "", 1)
-			if isDeposed {
-				route.LeaderNodeId, route.Term = uint64(probe.nodeIndex+1), 2
-			}
-			probe.respond(newApplied(route))
-			if isDeposed {
-				for range writeCount {
-					retried := receive()
-					require.Equal(t, probe.nodeIndex, retried.nodeIndex)
-					require.True(t, retried.Txn.WriteId.InDoubt)
-				}
-				return
-			}
-			require.Eventually(t, func() bool {
-				c.mutex.Lock()
-				defer c.unlock()
-				return len(c.schedule.calls) == writeCount
-			}, testTimeout, time.Millisecond, "the only probe ends")
-			require.Equal(t, attemptCount, c.Stats().WriteAttemptCount)
-		})
-	}
-}
-
-func TestProbeMovesWriteWithoutRouteFromSilentForwarder(t *testing.T) {
-	cluster, receive := startManualMock(t)
-	c := cluster.connect(Config{})
-	c.mutex.Lock()
-	c.selector.AddNode(cluster.nodes[1].listener.Addr().String())
-	c.unlock()
-	submitPut(c, "z")
-	require.Equal(t, 0, receive().nodeIndex)
-	stallCalls(c)
-	receive().respond(newApplied(cluster.newRoute(2, 1, "", "", 1)))
-	retried := receive()
-	require.NotNil(t, retried.Txn)
-	require.Equal(t, 1, retried.nodeIndex)
 }
 
 func TestRetryStaysOnForwarderThatBecameLeader(t *testing.T) {

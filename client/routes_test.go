@@ -12,7 +12,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
-	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -150,24 +149,4 @@ func TestColdClientFetchesRoutesInPages(t *testing.T) {
 	require.EqualValues(t, shardCount, stats.WriteAttemptCount)
 	require.EqualValues(t, shardCount, stats.RouteUpdateCount)
 	require.InDelta(t, 20, stats.AttemptCount-stats.WriteAttemptCount, 15, "pages")
-}
-
-func TestWriteLostInRelayIsRetriedThereInDoubt(t *testing.T) {
-	c, cluster, receive := connectToLeader(t)
-	result, advised := submitPut(c, "a"), newApplied()
-	advised.RelayAdvice = &pb.RelayAdvice{Id: 9, Relays: []*pb.Relay{{NodeId: 1, Weight: 1}}}
-	receive().respond(advised)
-	waitForValue(t, result)
-
-	submitPut(c, "a")
-	first := receive()
-	require.Equal(t, 0, first.nodeIndex)
-	require.EqualValues(t, 9, first.RelayAdviceId)
-	first.respond(retry.NewLostResponse("the shard's leader did not answer"))
-	second := receive()
-	require.Equal(t, 0, second.nodeIndex)
-	require.True(t, second.WriteID().InDoubt)
-
-	cluster.nodes[0].kill()
-	require.Equal(t, 1, receive().nodeIndex)
 }

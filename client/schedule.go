@@ -46,15 +46,6 @@ func (s *schedule) getNextWakeTime() time.Duration {
 	return s.calls[0].wakeAt
 }
 
-// visitDueCalls visits, in no order, the calls in the heap's subtree at index that are due at dueTime.
-func (s *schedule) visitDueCalls(index int, dueTime time.Duration, visit func(*call)) {
-	if index < len(s.calls) && s.calls[index].wakeAt <= dueTime {
-		visit(s.calls[index].call)
-		s.visitDueCalls(2*index+1, dueTime, visit)
-		s.visitDueCalls(2*index+2, dueTime, visit)
-	}
-}
-
 // callHeap implements heap.Interface, ordered by wakeAt.
 type callHeap []scheduledCall
 

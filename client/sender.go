@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -32,11 +33,9 @@ const (
 	// maxInlineBytes fits the smallest send buffer of a socket. That buffer is
 	// empty once every request is answered, so the next maxInlineBytes cannot block.
 	maxInlineBytes = 2 << 10
-	// From minLargeFrameBytes on, the kernel may hold only a part of a frame.
-	minLargeFrameBytes = 128 << 10
 )
 
-// encodedBatch is a RequestBatch in wire format. One without requests is a ping.
+// encodedBatch is a RequestBatch in wire format.
 type encodedBatch struct {
 	rpc.Message  // nil: a batch is only sent, never decoded
 	data         []byte
@@ -61,9 +60,6 @@ type sender struct {
 	// The client reads these without mutex. isWriting says that the sending goroutine
 	// has begun to run, so that whatever is still queued waits for the socket.
 	isFull, isWriting atomic.Bool
-	pingWrittenAt     atomic.Int64
-	// largeFrameEnd is about the socket's WrittenBytes at the end of the latest frame of minLargeFrameBytes or more.
-	largeFrameEnd atomic.Uint64
 
 	mutex sync.Mutex
 	queue []*encodedBatch
@@ -77,13 +73,9 @@ type sender struct {
 	timer      *time.Timer
 	// unansweredCount requests have left queue. writtenBytes counts since that was last zero.
 	unansweredCount, writtenBytes int
-	// lastBatchSize is zero once countResponses has returned it.
-	lastBatchSize      int
-	sentAt, enqueuedAt time.Duration
+	sentAt, enqueuedAt            time.Duration
 	// meanInterval is a moving average of the time between two requests.
 	meanInterval time.Duration
-	// windowLimitedTime is the socket's at the last sampleBacklog.
-	windowLimitedTime time.Duration
 }
 
 // enqueueRequest encodes request, of about byteCount bytes, and does not retain it.
@@ -91,8 +83,7 @@ type sender struct {
 func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, now time.Duration) (mustFlush bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if last := len(s.queue) - 1; last < 0 || s.queue[last].requestCount == 0 ||
-		len(s.queue[last].data)+byteCount > maxBatchBytes || now-s.batchStart > maxBatchAge {
+	if last := len(s.queue) - 1; last < 0 || len(s.queue[last].data)+byteCount > maxBatchBytes || now-s.batchStart > maxBatchAge {
 		s.beginBatch(now)
 	}
 	if request.RemainingMs = admission.ToRemainingMs(deadline - now); s.hasNodeTime {
@@ -131,25 +122,27 @@ func (s *sender) setQueue(queue []*encodedBatch) {
 }
 
 func (s *sender) sendPing() {
-	s.mutex.Lock()
-	s.appendEmptyBatch()
-	mustFlush := s.claimSocket(readClock())
-	s.mutex.Unlock()
-	if mustFlush {
+	ping, now := nodeselect.NewPing(), readClock()
+	if s.enqueueRequest(ping, ping.SizeVT(), now+maxReadTimeout, now) {
 		s.flush()
 	}
 }
 
-// countResponses also returns the number of requests in the last batch sent since its previous call, or zero.
-func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (lastBatchSize int, mustFlush bool) {
+// isLate reports whether queued requests wait for this process, and not for the socket.
+func (s *sender) isLate(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.queue) > 0 && !s.isWriting.Load() && (len(s.queue) > 1 || now-s.batchStart > maxBatchAge)
+}
+
+func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mustFlush bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
 	if s.unansweredCount -= len(batch.Responses); s.unansweredCount == 0 {
 		s.writtenBytes = 0
 	}
-	lastBatchSize, s.lastBatchSize = s.lastBatchSize, 0
-	return lastBatchSize, s.claimSocket(now)
+	return s.claimSocket(now)
 }
 
 func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
@@ -218,14 +211,9 @@ func (s *sender) sendBatch() {
 	s.setQueue(slices.Delete(s.queue, 0, 1))
 	s.unansweredCount += batch.requestCount
 	s.writtenBytes += len(batch.data)
-	if s.lastBatchSize, s.sentAt = batch.requestCount, readClock(); batch.requestCount == 0 {
-		s.pingWrittenAt.Store(int64(s.sentAt))
-	}
+	s.sentAt = readClock()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
-	if len(batch.data) >= minLargeFrameBytes {
-		s.largeFrameEnd.Store(s.socket.Socket.GetSendState().WrittenBytes + uint64(len(batch.data)))
-	}
 	if s.socket.Send(batch) != nil {
 		s.close() // The receiver then fails and cleans up.
 	}

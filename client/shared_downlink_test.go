@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,13 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-const downlinkWriteCount = 500
+const stalledWriteCount = 500
 
-// downlinkFixture is a client of three nodes, with a frozen clock and downlinkWriteCount unanswered writes on node 0.
-type downlinkFixture struct {
+// stalledFixture is a client of three nodes, with a frozen clock and stalledWriteCount unanswered writes on node 0.
+type stalledFixture struct {
 	*Client
 	t        *testing.T
 	cluster  *mockCluster
@@ -23,10 +21,10 @@ type downlinkFixture struct {
 	results  []<-chan *pb.Response
 }
 
-func newDownlinkFixture(t *testing.T) *downlinkFixture {
+func newStalledFixture(t *testing.T) *stalledFixture {
 	frozenClockTime.Store(int64(readClock()))
 	t.Cleanup(func() { frozenClockTime.Store(0) })
-	attempts := make(chan exchange, 16*downlinkWriteCount)
+	attempts := make(chan exchange, 16*stalledWriteCount)
 	cluster := startMock(t, func(e exchange) *pb.Response {
 		if !e.IsWrite() {
 			return newApplied()
@@ -34,28 +32,28 @@ func newDownlinkFixture(t *testing.T) *downlinkFixture {
 		attempts <- e
 		return nil
 	})
-	f := &downlinkFixture{Client: cluster.connect(Config{AttemptTimeout: time.Second}), t: t, cluster: cluster}
+	f := &stalledFixture{Client: cluster.connect(Config{AttemptTimeout: time.Second}), t: t, cluster: cluster}
 	for _, node := range cluster.nodes[1:] {
 		address := node.listener.Addr().String()
 		socket, err := f.openSocket(t.Context(), address)
 		require.NoError(t, err)
-		require.NoError(t, f.addConnection(address, socket))
+		require.NoError(t, f.addConnection(f.getNode(address), socket))
 	}
 	f.mutex.Lock()
 	f.selector.LearnRoute(cluster.newRoute(2, 1, "", "", 0))
 	f.unlock()
-	for range downlinkWriteCount {
+	for range stalledWriteCount {
 		f.results = append(f.results, submitPut(f.Client, "a"))
 	}
-	f.flushUntil(func() bool { return len(attempts) == downlinkWriteCount })
-	for range downlinkWriteCount {
+	f.flushUntil(func() bool { return len(attempts) == stalledWriteCount })
+	for range stalledWriteCount {
 		f.attempts = append(f.attempts, waitForValue(t, attempts))
 	}
 	return f
 }
 
 // flushUntil waits for condition, and ends each maxBatchDelay, which the frozen clock would not.
-func (f *downlinkFixture) flushUntil(condition func() bool) {
+func (f *stalledFixture) flushUntil(condition func() bool) {
 	waitUntilLocked(f.t, f.Client, func() bool {
 		for _, connection := range f.connections {
 			if connection != nil {
@@ -68,47 +66,47 @@ func (f *downlinkFixture) flushUntil(condition func() bool) {
 	})
 }
 
-// deliverResponse answers the oldest write after delay. A mock node's clock is constant, so the client attributes delay to the link.
-func (f *downlinkFixture) deliverResponse(delay time.Duration) {
+// deliverResponse answers the oldest write after delay.
+func (f *stalledFixture) deliverResponse(delay time.Duration) {
 	frozenClockTime.Add(int64(delay))
 	f.attempts[0].respond(newApplied())
 	waitForValue(f.t, f.results[0])
 	f.attempts, f.results = f.attempts[1:], f.results[1:]
 }
 
-func (f *downlinkFixture) pauseNodes(indexes ...int) {
+func (f *stalledFixture) pauseNodes(indexes ...int) {
 	for _, index := range indexes {
 		f.cluster.nodes[index].paused.Store(true)
 	}
 }
 
-// advanceClock waits after each step until all pings are written, and all probes of running nodes are answered.
-func (f *downlinkFixture) advanceClock(duration time.Duration) {
+// advanceClock waits after each step until all pings are written, and running nodes have answered theirs.
+func (f *stalledFixture) advanceClock(duration time.Duration) {
 	const step = 50 * time.Millisecond
 	for range duration / step {
 		frozenClockTime.Add(int64(step))
 		f.handleTimer()
 		f.flushUntil(func() bool {
-			return !slices.ContainsFunc(f.schedule.listCalls(), func(call *call) bool {
-				connection := call.connection
-				return connection != nil && (time.Duration(connection.sender.pingWrittenAt.Load()) < connection.pingedAt ||
-					call.isInternal() && !f.cluster.nodes[call.Node.Index].paused.Load())
+			return !slices.ContainsFunc(f.connections, func(open *connection) bool {
+				open.sender.mutex.Lock()
+				defer open.sender.mutex.Unlock()
+				return len(open.sender.queue) > 0 || open.node.IsAwaitingPong() && !f.cluster.nodes[open.node.Index].paused.Load()
 			})
 		})
 	}
 }
 
-func (f *downlinkFixture) countRepeats() int {
-	return int(f.Stats().WriteAttemptCount) - downlinkWriteCount
+func (f *stalledFixture) countRepeats() int {
+	return int(f.Stats().WriteAttemptCount) - stalledWriteCount
 }
 
 // The downlink's queue first delays a response, and then overflows, so that all connections await retransmissions for 3 s.
-func TestKnownBugSharedDownlinkRepeatsWrites(t *testing.T) {
-	f := newDownlinkFixture(t)
+func TestSaturatedSharedDownlinkCausesNoRepeat(t *testing.T) {
+	f := newStalledFixture(t)
 	f.pauseNodes(1, 2)
 	f.deliverResponse(200 * time.Millisecond)
 	f.pauseNodes(0)
 	f.advanceClock(3 * time.Second)
-	knownbugs.ExpectFailure(t, "LOAD-34", f.countRepeats() > downlinkWriteCount/5,
-		fmt.Sprintf("%d repeats of %d writes", f.countRepeats(), downlinkWriteCount))
+	require.Zero(t, f.countRepeats())
+	require.EqualValues(t, 3, f.Stats().DialCount)
 }

@@ -77,36 +77,13 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 			receive().respond(newApplied())
 			waitUntilLocked(t, c, c.connections[0].sender.socket.Socket.HasUnreadBytes)
 
-			for range 10 * c.config.AttemptTimeout / c.selector.GetCheckInterval() {
+			for range 10 * c.config.AttemptTimeout / (c.config.AttemptTimeout / 4) {
 				stallCalls(c)
 			}
 			resume()
 			stats := c.Stats()
 			require.Equal(t, Stats{RequestCount: 2, AttemptCount: 2, WriteCount: 2, WriteAttemptCount: 2, DialCount: 1}, stats)
 			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
-		})
-	}
-}
-
-func TestPingTimesOutOnlyAfterItIsWritten(t *testing.T) {
-	const interval = time.Second
-	for name, test := range map[string]struct {
-		isWriting       bool
-		writtenAt       time.Duration
-		expectedTimeout time.Duration // zero for none
-	}{
-		"writer has not run":   {false, 0, 0},
-		"socket is full":       {true, 0, 2 * interval},
-		"ping is written late": {false, 5 * interval, 6 * interval},
-	} {
-		t.Run(name, func(t *testing.T) {
-			connection := &connection{pingedAt: interval}
-			connection.sender.isWriting.Store(test.isWriting)
-			connection.sender.pingWrittenAt.Store(int64(test.writtenAt))
-			for now := interval; now < 10*interval; now += interval {
-				hasTimedOut := test.expectedTimeout != 0 && now >= test.expectedTimeout
-				require.Equal(t, hasTimedOut, connection.hasPingTimedOut(interval, now), "at %v", now)
-			}
 		})
 	}
 }
@@ -138,7 +115,7 @@ func TestTimerReceivesResponseIfEventLoopIsLate(t *testing.T) {
 	result := submitPut(c, "b")
 	receive().respond(newApplied())
 	waitUntilLocked(t, c, c.connections[0].sender.socket.Socket.HasUnreadBytes)
-	for range testTimeout / c.selector.GetCheckInterval() {
+	for range testTimeout / (c.config.AttemptTimeout / 4) {
 		stallCalls(c)
 	}
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)

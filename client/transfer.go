@@ -32,8 +32,9 @@ type transferMeter struct {
 	sendSampleTime                  time.Duration
 }
 
-// sampleSocket follows silenceStart, since which no complete frame has arrived.
-func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, now time.Duration) {
+// sampleSocket follows silenceStart, since which no complete frame has arrived. It returns
+// the time of the last progress, and how many bytes have just been found unacknowledged for a whole interval.
+func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, now time.Duration) (progressTime time.Duration, unacknowledgedBytes uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if silenceStart != m.silenceStart {
@@ -45,7 +46,7 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 		m.receivedBytes, m.frameBytes = receivedBytes, frameBytes
 	}
 	if now-m.sendSampleTime < interval {
-		return
+		return m.progressTime, 0
 	}
 	// The kernel of a paused node acknowledges too, but it leaves no byte waiting for a whole interval until it stops.
 	state := socket.Socket.GetSendState()
@@ -53,7 +54,9 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 	if m.acknowledgedBytes+minTransferBytes <= acknowledgedBytes && acknowledgedBytes < m.writtenBytes {
 		m.recordProgress(int(acknowledgedBytes-m.acknowledgedBytes), int(writtenBytes-acknowledgedBytes), m.sendSampleTime, now)
 	}
+	unacknowledgedBytes = m.writtenBytes - min(acknowledgedBytes, m.writtenBytes)
 	m.acknowledgedBytes, m.writtenBytes, m.sendSampleTime = acknowledgedBytes, writtenBytes, now
+	return m.progressTime, unacknowledgedBytes
 }
 
 func (m *transferMeter) recordProgress(byteCount, remainingBytes int, since, now time.Duration) {
@@ -84,5 +87,5 @@ func (m *transferMeter) canFinish(call *call, responseCount int, maxSilence, now
 	}
 	return now-call.SentAt < 2*maxSilence ||
 		m.remainingBytes <= maxRate*(call.deadline-now).Seconds() &&
-			float64(call.byteCount) <= maxRate*call.getTimeout().Seconds() // The kernel may hold only a part of the request.
+			float64(call.RequestBytes) <= maxRate*call.getTimeout().Seconds() // The kernel may hold only a part of the request.
 }

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 )
 
 func TestTransferThatCannotFinishInTimeIsLeft(t *testing.T) {
 	canFinish := func(bytesPerSecond, remainingBytes, requestBytes int) bool {
 		var meter transferMeter
 		meter.recordProgress(2*bytesPerSecond, remainingBytes, 0, 2*time.Second)
-		return meter.canFinish(&call{deadline: 10 * time.Second, byteCount: requestBytes}, 1, time.Second, 2*time.Second)
+		return meter.canFinish(&call{deadline: 10 * time.Second, Call: nodeselect.Call{RequestBytes: requestBytes}}, 1, time.Second, 2*time.Second)
 	}
 	require.True(t, canFinish(500_000, 1_500_000, 100))
 	require.False(t, canFinish(37_500, 1_500_000, 100), "a response")

@@ -26,9 +26,9 @@ type waitQueues struct {
 
 // waitKey is equal for calls that wait for one node, or for which the selector chooses alike.
 type waitKey struct {
-	node, suspect *nodeselect.Node
-	shard         ids.ShardID
-	isRouteQuery  bool
+	node         *nodeselect.Node
+	shard        ids.ShardID
+	isRouteQuery bool
 	// limit alone is set for calls that wait for room under it.
 	limit *retry.InFlightLimit
 }
@@ -41,7 +41,7 @@ var unroutedKey waitKey
 func (w *waitQueues) addCall(call *call, node *nodeselect.Node, now time.Duration) {
 	key := waitKey{node: node}
 	if node == nil {
-		key = waitKey{shard: call.GetShardID(), suspect: call.Suspect, isRouteQuery: call.Request.GetRoutes != nil}
+		key = waitKey{shard: call.GetShardID(), isRouteQuery: call.Request.GetRoutes != nil}
 	}
 	w.addCallWithKey(call, key, now)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/finchline/splitkv/internal/flow/budget"
-	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/fanin"
 )
 
 // Config holds the settings of one node process. A zero size or duration selects the default.
@@ -47,7 +47,7 @@ type Config struct {
 	VMClockPath string
 	// SeedDirectory holds table files that a founder's user shard starts with.
 	SeedDirectory string
-	RelayConfig   relay.Config
+	FanInConfig   fanin.Config
 	// FaultInput, if set, supplies lines of two booleans: whether to drop
 	// inbound and outbound peer messages.
 	FaultInput io.Reader

@@ -167,7 +167,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			AutoSplitBytes:         config.AutoSplitBytes,
 			SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
 		},
-		RelayConfig:     config.RelayConfig,
+		FanInConfig:     config.FanInConfig,
 		DirectoryConfig: directory.Config{DeadNodeTimeout: config.DeadNodeTimeout},
 	}
 }

@@ -25,8 +25,8 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
-	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -89,7 +89,7 @@ type Options struct {
 	Log             raftlog.Options
 	Config          replica.Config
 	DirectoryConfig directory.Config
-	RelayConfig     relay.Config
+	FanInConfig     fanin.Config
 }
 
 // Node is safe for concurrent use. Only Open, Initialize and Start block.
@@ -314,6 +314,9 @@ func (n *Node) Directory() *directory.Service { return n.directory }
 
 // ClusterTime estimates the present from the clocks of the node and its peers.
 func (n *Node) ClusterTime() ids.Timestamp { return n.shared.Peers.ClusterTime() }
+
+// FanIn returns the source of the node's advice to clients.
+func (n *Node) FanIn() *fanin.Meter { return n.gateway.FanIn }
 
 // ReadClusterTime returns ClusterTime, and whether a majority of some shard's clocks confirms it.
 func (n *Node) ReadClusterTime() (now ids.Timestamp, isConfirmed bool) {

@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -110,7 +111,8 @@ func (n *Node) Start() (err error) {
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
 		GetReplica: n.replicas.get, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
-		Relays: n.newRelayOptions(), CanRelay: n.canRelay, IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown,
+		FanIn:  fanin.NewMeter(options.FanInConfig, shared.NodeID, func() []*pb.Node { return n.directory.ListRegisteredNodes() }),
+		IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown,
 		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections,
 	})
 	n.gateway.Transactions = n.newTransactionService()

@@ -32,7 +32,7 @@ func (n *Node) Stats() Stats {
 		Counters: &n.shared.Counters, Log: n.shared.Log.Stats(), LogBytes: n.shared.Log.DiskBytes(),
 		Storage:        n.shared.Engine.Stats(),
 		ForwardedCount: n.gateway.ForwardedCount.Load(), RedirectCount: n.gateway.RedirectCount.Load(),
-		AdvisedRelayCount: n.gateway.Advisor.CountRelays(),
+		AdvisedRelayCount: len(n.gateway.FanIn.GetRelayAdvice().GetRelays()),
 		Leaders:           directoryHost{n}.ListLeaders(),
 	}
 	for _, r := range n.replicas.list() {

@@ -134,7 +134,7 @@ func (k *call) sendToAnyMachine() {
 	}
 	receiver := target.running
 	k.transmit(target, func(response *pb.Response, isCurrent bool) {
-		if isCurrent {
+		if isCurrent && response != nil {
 			k.endAttempt(response)
 		}
 	})
@@ -153,7 +153,7 @@ func (k *call) sendToAnyMachine() {
 	c.After(nodeselect.LiveTimeoutFactor*timeout, abandon)
 }
 
-// transmit begins an attempt. receive gets its response, unless that is lost.
+// transmit begins an attempt. receive is as in exchange.
 func (k *call) transmit(target *Machine, receive func(response *pb.Response, isCurrent bool)) {
 	c, request := k.client.cluster, k.request.CloneVT()
 	if inDoubt := k.state.BeginAttempt(); request.IsWrite() {
@@ -162,35 +162,34 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 	}
 	k.attemptNumber++
 	attemptNumber := k.attemptNumber
-	selected, sentAt := k.selection.Node, c.Elapsed()
-	k.selection.RequestBytes = request.SizeVT()
-	send := target.Send
-	if k.client.HasCost {
+	request.Id = uint64(attemptNumber)
+	k.client.exchange(target, request, func(response *pb.Response) {
+		if response == nil {
+			k.lostAttemptNumber = max(k.lostAttemptNumber, attemptNumber)
+		}
+		receive(response, k.attemptNumber == attemptNumber)
+	})
+}
+
+// exchange sends request over the client's link to target. receive gets nil if the response is lost.
+func (client *Client) exchange(target *Machine, request *pb.Request, receive func(*pb.Response)) {
+	c, send := client.cluster, target.Send
+	if client.HasCost {
 		send = target.SendWithCost
 	}
 	delay := c.Network.drawClientDelay()
-	if k.client.GetRequestDelay != nil {
-		linkDelay := k.client.GetRequestDelay(target, request)
-		if delay += linkDelay; k.client.connections != nil {
-			k.client.connections.countBacklog(k.selection.Node, uint64(request.SizeVT()), linkDelay)
-		}
+	if client.GetRequestDelay != nil {
+		delay += client.GetRequestDelay(target, request)
 	}
 	c.After(delay, func() {
 		send(request, func(response *pb.Response) {
-			nodeTime := c.Now()
-			deliver := func() {
-				if s := k.client.connections; s != nil {
-					s.RecordNodeTime(selected, nodeTime, sentAt, c.Elapsed())
-				}
-				receive(response, k.attemptNumber == attemptNumber)
-			}
 			switch {
 			case c.drawChance(c.Network.LossRate):
-				k.lostAttemptNumber = max(k.lostAttemptNumber, attemptNumber)
-			case k.client.GetResponseDelay == nil:
-				deliver()
+				receive(nil)
+			case client.GetResponseDelay == nil:
+				receive(response)
 			default:
-				c.After(k.client.GetResponseDelay(target), deliver)
+				c.After(client.GetResponseDelay(target), func() { receive(response) })
 			}
 		})
 	})
@@ -213,7 +212,9 @@ func (k *call) endAttempt(response *pb.Response) {
 		return
 	}
 	if s := k.client.connections; s != nil {
-		s.RecordRetry(&k.selection, decision.AvoidNode, c.Elapsed())
+		if decision.AvoidNode {
+			s.RecordUnavailable(&k.selection, c.Elapsed())
+		}
 	} else if k.next = c.drawRunningMachine(); len(response.Routes) > 0 {
 		if leader := c.FindMachine(ids.NodeID(response.Routes[0].LeaderNodeId)); leader != nil && leader.IsRunning() {
 			k.next = leader

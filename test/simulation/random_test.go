@@ -15,7 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/fanin"
 )
 
 var (
@@ -72,9 +72,9 @@ func drawOptions(seed uint64) Options {
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Storage.TableIndexBytes = tableIndexBytes
-			// Relays are advised all the time, or only in surges.
-			options.RelayConfig = relay.EagerConfig
-			options.RelayConfig.MinRate *= float64(1 + 8*(seed%3/2))
+			if seed%3 == 1 { // Otherwise these few clients send to the leaders.
+				options.FanInConfig = fanin.EagerConfig
+			}
 			setDiskUtilization(options, float64(seed/2%2)) // selects whether entries are compressed
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
 			options.Log.SegmentBytes, options.Config.SnapshotBytesPerSecond = segmentBytes, snapshotRate

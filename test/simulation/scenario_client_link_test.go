@@ -63,11 +63,19 @@ func TestSlowResponseLinkPausesCutoverBriefly(t *testing.T) {
 	s.requireWritePause(promisedWritePause)
 }
 
-// Clients that are short of CPU read every response late, so no probe counts as prompt.
+// Clients that are short of CPU read every response late.
 func TestLateClientsLeaveCappedRelay(t *testing.T) {
+	checkCappedRelay(t, 20*time.Millisecond, 300*time.Millisecond)
+}
+
+func TestVeryLateClientsLeaveCappedRelay(t *testing.T) {
+	checkCappedRelay(t, 100*time.Millisecond, 600*time.Millisecond)
+}
+
+func checkCappedRelay(t *testing.T, responseInterval, baseDelay time.Duration) {
 	t.Parallel()
 	s := startRelayedSale(t)
-	getDelay := newResponseQueue(s.findRelay(), 20*time.Millisecond, 300*time.Millisecond)
+	getDelay := newResponseQueue(s.findRelay(), responseInterval, baseDelay)
 	for _, client := range s.clients {
 		client.GetResponseDelay = getDelay
 	}

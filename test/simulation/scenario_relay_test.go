@@ -10,7 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/fanin"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	surgeInterval, calmInterval = 100 * time.Millisecond, time.Second
 )
 
-// relayedSale is a surge of increments on seven nodes, whose leader has advised relays.
+// relayedSale is a surge of increments on seven nodes, from too many clients for direct connections.
 type relayedSale struct {
 	*Cluster
 	clients    []*Client
@@ -31,7 +31,7 @@ func startRelayedSale(t *testing.T) *relayedSale {
 	s := &relayedSale{interval: calmInterval, Cluster: NewCluster(t, Options{
 		Seed: *firstSeed, NodeCount: 7, HasUniformDisks: true, Log: getLogWriter(),
 		Configure: func(options *node.Options) {
-			options.RelayConfig, options.Storage.TableBytes = relay.Config{MinRate: 150, SampleSize: 8}, 1<<20
+			options.FanInConfig, options.Storage.TableBytes = fanin.Config{MaxDirectClients: 2, SurgeRate: 150}, 1<<20
 		},
 	})}
 	for index := range saleClientCount {
@@ -40,14 +40,7 @@ func startRelayedSale(t *testing.T) *relayedSale {
 	}
 	s.RunFor(3 * time.Second)
 	s.interval = surgeInterval
-	require.Zero(t, s.measure(2*time.Second).relayedCount, "no packet queues yet")
-	leader := s.FindLeader(splitKey)
-	for _, m := range s.Machines {
-		s.Network.Congest(leader, m, Congestion{Delay: 10 * time.Millisecond})
-	}
-	s.WaitUntil("the leader advises relays", func() bool { return leader.Node().Stats().AdvisedRelayCount > 0 })
-	s.Network.Heal()
-	require.LessOrEqual(t, s.measure(2*time.Second).dialCount, saleClientCount)
+	require.Zero(t, s.measure(4*time.Second).dialCount, "dials in the surge")
 	return s
 }
 
@@ -103,18 +96,51 @@ func TestRelayedSaleSurvivesFault(t *testing.T) {
 			test.inject(s)
 			require.LessOrEqual(t, s.measure(3*time.Second).dialCount, test.maxDialCount)
 			require.Less(t, s.maxLatency, test.maxLatency)
-			require.Greater(t, s.measure(time.Second).relayedCount, 300, "the advice has ended")
+			require.Greater(t, s.measure(time.Second).relayedCount, 300, "the clients have left their gateways")
 			s.Check()
 		})
 	}
 }
 
-func TestClientsReturnToLeaderAfterSurge(t *testing.T) {
+// countWritesTo returns how many writes the clients send to m within duration.
+func (s *relayedSale) countWritesTo(m *Machine, duration time.Duration) (writeCount int) {
+	for _, client := range s.clients {
+		client.GetRequestDelay = func(target *Machine, request *pb.Request) time.Duration {
+			if target == m && request.IsWrite() {
+				writeCount++
+			}
+			return 0
+		}
+	}
+	s.RunFor(duration)
+	return writeCount
+}
+
+func TestHomeClientsLeaveLeaderOnlyDuringSurge(t *testing.T) {
 	t.Parallel()
 	s := startRelayedSale(t)
+	leader := s.FindLeader(splitKey)
+	require.Less(t, s.countWritesTo(leader, 5*time.Second), 20, "of 2,000")
 	s.interval = calmInterval
-	s.RunFor(10 * time.Second)
-	require.Equal(t, saleCounts{}, s.measure(2*time.Second))
+	require.Zero(t, s.measure(10*time.Second).dialCount)
+	require.Greater(t, s.countWritesTo(leader, 10*time.Second), 20, "of 400")
+	s.Check()
+}
+
+// SURGE-4: every other node still reaches the relay and the leader, so no election ends the wait.
+func TestRelayThatIsCutOffFromLeaderPausesCutoverBriefly(t *testing.T) {
+	t.Parallel()
+	s := startRelayedSale(t)
+	relay, leader := s.findRelay(), s.FindLeader(splitKey)
+	s.maxLatency = 0
+	blocked := s.Network.Drop(func(p *Packet) bool {
+		return p.From == relay && p.To == leader && p.Message.Forward != nil && p.Message.Forward.Command == nil
+	})
+	s.Split(splitKey, pb.Cut_CUT_LINK)
+	s.RunFor(3 * promisedWritePause)
+	require.NotEmpty(t, blocked.Packets)
+	require.Less(t, s.maxLatency, 1200*time.Millisecond)
+	blocked.Release()
 	s.Check()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
@@ -17,21 +18,21 @@ const (
 	unansweredDialDuration = 2 * time.Second
 )
 
+// clientConnection has the process at the other end.
+type clientConnection struct{ *incarnation }
+
 // connectionSet gives a Client the Go client's choice of nodes, over modelled connections.
 type connectionSet struct {
 	*nodeselect.Selector
-	client *Client
-	// peers has the process at the other end of each connection.
-	peers    map[*nodeselect.Node]*incarnation
+	client   *Client
+	peers    map[*nodeselect.Node]*clientConnection
 	inFlight []*call
-	// sendSamples counts the requests that Client.GetRequestDelay delays.
-	sendSamples map[*nodeselect.Node]*nodeselect.SendSample
-	// dialTime is when the next dials are due.
-	dialTime time.Duration
+	// wakeTime is when the next dials or checks are due.
+	wakeTime time.Duration
 }
 
-// NewSelectingClient returns a client that keeps routes and connections, and follows
-// relay advice. It starts with connections to two of the founders.
+// NewSelectingClient returns a client that keeps routes and connections, and has
+// home gateways. It starts with connections to two of the founders.
 func (c *Cluster) NewSelectingClient() *Client {
 	client := c.NewClient()
 	var endpoints []string
@@ -39,8 +40,7 @@ func (c *Cluster) NewSelectingClient() *Client {
 		endpoints = append(endpoints, m.Name)
 	}
 	s := &connectionSet{
-		client: client, peers: map[*nodeselect.Node]*incarnation{}, dialTime: nodeselect.Never,
-		sendSamples: map[*nodeselect.Node]*nodeselect.SendSample{},
+		client: client, peers: map[*nodeselect.Node]*clientConnection{}, wakeTime: nodeselect.Never,
 		Selector: nodeselect.New(nodeselect.Options{
 			Endpoints: endpoints, AttemptTimeout: firstAttemptTimeout, Budget: &client.budget, Seed: client.id,
 		}),
@@ -57,15 +57,21 @@ func (s *connectionSet) findMachine(node *nodeselect.Node) *Machine {
 	return machines[slices.IndexFunc(machines, func(m *Machine) bool { return m.Name == node.Address })]
 }
 
-// scheduleDials must follow each call of the Selector that can plan one.
-func (s *connectionSet) scheduleDials() {
-	c := s.client.cluster
-	if s.GetNextDialTime() >= s.dialTime {
+// scheduleWake must follow each call of the Selector.
+func (s *connectionSet) scheduleWake() {
+	c, wakeTime := s.client.cluster, min(s.GetNextDialTime(), s.GetNextCheckTime())
+	if wakeTime >= s.wakeTime {
 		return
 	}
-	s.dialTime = s.GetNextDialTime()
-	c.After(max(0, s.dialTime-c.Elapsed()), func() {
-		s.dialTime = nodeselect.Never
+	s.wakeTime = wakeTime
+	c.After(max(0, wakeTime-c.Elapsed()), func() {
+		if s.wakeTime != wakeTime {
+			return
+		}
+		s.wakeTime = nodeselect.Never
+		for _, node := range s.TakeDueChecks(c.Elapsed()) {
+			s.checkPath(node)
+		}
 		for _, node := range s.TakeDials(c.Elapsed()) {
 			s.client.DialCount++
 			duration := handshakeDuration
@@ -74,101 +80,103 @@ func (s *connectionSet) scheduleDials() {
 			}
 			c.After(duration, func() { s.finishDial(node) })
 		}
-		s.scheduleDials()
+		s.scheduleWake()
 	})
 }
 
 func (s *connectionSet) finishDial(node *nodeselect.Node) {
 	if m, now := s.findMachine(node), s.client.cluster.Elapsed(); m.IsRunning() {
-		s.peers[node], s.sendSamples[node] = m.running, &nodeselect.SendSample{IsLinkLimited: true}
-		s.MarkReady(node, m.ID, now)
+		s.peers[node] = &clientConnection{m.running}
+		s.MarkReady(node, nodeselect.Greeting{NodeID: m.ID, Release: ids.CurrentRelease, Gateways: m.Node().FanIn().RankGateways(s.client.id, "")}, now)
+		s.recordAdvice(node)
 	} else {
 		s.MarkFailed(node, now)
 	}
-	s.scheduleDials()
+	s.scheduleWake()
 }
 
-// dropIfBroken notices a dead process at once, and a machine without power after an attempt's timeout.
-func (s *connectionSet) dropIfBroken(node *nodeselect.Node, silence time.Duration) bool {
-	if peer := s.peers[node]; !peer.isDead || peer.machine.isPowerOff && silence < firstAttemptTimeout {
-		return false
+func (s *connectionSet) recordAdvice(node *nodeselect.Node) {
+	advice := s.peers[node].node.FanIn().GetAdvice()
+	s.RecordAdvice(node, advice.MinDirectRate, advice.LeaderRate, s.client.cluster.Elapsed())
+}
+
+// dropIfReset notices a dead process, unless its machine has no power.
+func (s *connectionSet) dropIfReset(node *nodeselect.Node) bool {
+	isReset := s.peers[node].isDead && !s.peers[node].machine.isPowerOff
+	if isReset {
+		s.dropConnection(node)
 	}
+	return isReset
+}
+
+func (s *connectionSet) dropConnection(node *nodeselect.Node) {
+	s.abandonAttempts(node, func(*call) bool { return true })
+	delete(s.peers, node)
+	s.MarkFailed(node, s.client.cluster.Elapsed())
+}
+
+func (s *connectionSet) abandonAttempts(node *nodeselect.Node, matches func(*call) bool) {
 	for _, k := range slices.Clone(s.inFlight) {
-		if k.selection.Node == node {
-			k.endAttempt(retry.NewLostResponse("connection lost"))
+		if k.selection.Node == node && matches(k) {
+			k.endAttempt(retry.NewLostResponse("no response"))
 		}
 	}
-	s.MarkFailed(node, s.client.cluster.Elapsed())
-	return true
 }
 
 func (s *connectionSet) sendAttempt(k *call) {
-	defer s.scheduleDials()
+	defer s.scheduleWake()
 	c := s.client.cluster
 	node := s.Choose(&k.selection, c.Elapsed())
-	if !node.IsReady() || s.dropIfBroken(node, 0) {
+	if !node.IsReady() || s.dropIfReset(node) {
 		c.After(connectionPollInterval, k.sendAttempt)
 		if query := s.TakeRouteQuery(c.Elapsed()); query != nil {
-			s.client.startCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout,
-				func(*pb.Response) { s.EndRouteQuery(c.Elapsed()) })
+			s.client.startCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout, func(*pb.Response) { s.EndRouteQuery(c.Elapsed()) })
 		}
 		return
 	}
+	k.selection.RequestBytes = k.request.SizeVT()
 	s.BeginAttempt(&k.selection, node, c.Elapsed())
 	k.request.RemainingMs = admission.ToRemainingMs(k.deadline - c.Elapsed())
+	connection := s.peers[node]
 	if s.inFlight = append(s.inFlight, k); k.request.IsRelayed() {
 		c.RelayedAttemptCount++
 	}
-	k.transmit(s.peers[node].machine, func(response *pb.Response, isCurrent bool) {
-		var current *nodeselect.Call
-		if isCurrent {
-			current = &k.selection
-		}
-		needsRecheck := s.RecordResponse(node, current, response, c.Elapsed())
-		if isCurrent {
+	k.transmit(connection.machine, func(response *pb.Response, isCurrent bool) {
+		if s.receiveResponse(node, connection, response, !isCurrent) && isCurrent {
 			k.endAttempt(response)
 		}
-		for _, other := range slices.Clone(s.inFlight) {
-			if needsRecheck && slices.Contains(s.inFlight, other) {
-				s.applyAction(other, s.RecheckAttempt(&other.selection, c.Elapsed()))
-			}
-		}
-	})
-	s.scheduleCheck(k, k.attemptNumber)
-}
-
-// countBacklog leaves byteCount bytes unacknowledged by node for delay.
-func (s *connectionSet) countBacklog(node *nodeselect.Node, byteCount uint64, delay time.Duration) {
-	sample := s.sendSamples[node]
-	sample.BacklogBytes += byteCount
-	s.client.cluster.After(delay, func() {
-		sample.BacklogBytes -= byteCount
-		sample.AcknowledgedBytes += byteCount
 	})
 }
 
-func (s *connectionSet) scheduleCheck(k *call, attemptNumber int) {
-	c := s.client.cluster
-	c.After(s.GetCheckInterval(), func() {
-		if k.attemptNumber == attemptNumber && !s.dropIfBroken(k.selection.Node, c.Elapsed()-k.selection.SentAt) {
-			s.scheduleCheck(k, attemptNumber)
-			if node := k.selection.Node; s.NeedsSendSample(node, c.Elapsed()) {
-				s.RecordSendSample(node, *s.sendSamples[node], c.Elapsed())
-			}
-			s.applyAction(k, s.CheckAttempt(&k.selection, k.state.GetAttemptTimeout(firstAttemptTimeout), c.Elapsed()))
-		}
-	})
+// receiveResponse reports whether response has arrived. The loss of one breaks its connection.
+func (s *connectionSet) receiveResponse(node *nodeselect.Node, connection *clientConnection, response *pb.Response, isLate bool) bool {
+	defer s.scheduleWake()
+	if s.peers[node] != connection {
+		return false
+	}
+	if response == nil {
+		s.dropConnection(node)
+		return false
+	}
+	s.recordAdvice(node)
+	s.RecordResponse(node, response, isLate, s.client.cluster.Elapsed())
+	return true
 }
 
-func (s *connectionSet) applyAction(k *call, action nodeselect.Action) {
-	switch action {
-	case nodeselect.Abandon:
-		k.endAttempt(retry.NewLostResponse("no response"))
-	case nodeselect.Probe:
-		probe, timeout := s.NewProbe(&k.selection)
-		s.client.startCall(probe, timeout, func(*pb.Response) {})
-	case nodeselect.ProbeLink:
-		probe, timeout := s.NewLinkProbe(&k.selection)
-		s.client.startCall(probe, timeout, func(*pb.Response) {})
+func (s *connectionSet) checkPath(node *nodeselect.Node) {
+	if s.dropIfReset(node) {
+		return
+	}
+	now := s.client.cluster.Elapsed()
+	action := s.CheckPath(node, nodeselect.PathSample{}, now)
+	if connection := s.peers[action.PingTarget]; connection != nil {
+		s.client.exchange(connection.machine, nodeselect.NewPing(), func(response *pb.Response) {
+			s.receiveResponse(action.PingTarget, connection, response, false)
+		})
+	}
+	if action.MustClose {
+		s.dropConnection(node)
+	} else if action.MayRepeat {
+		s.abandonAttempts(node, func(k *call) bool { return s.ClaimRepeat(&k.selection, now) })
 	}
 }

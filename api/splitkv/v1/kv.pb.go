@@ -2765,6 +2765,8 @@ type Request struct {
 	// The ID of the RelayAdvice that the caller follows for this shard; 1 if it has
 	// none, and zero if it takes none.
 	RelayAdviceId uint32 `protobuf:"varint,8,opt,name=relay_advice_id,json=relayAdviceId,proto3" json:"relay_advice_id,omitempty"`
+	// The caller does not look for the leader, so it needs routes only if generation is stale.
+	ViaGateway    bool `protobuf:"varint,40,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2867,6 +2869,13 @@ func (x *Request) GetRelayAdviceId() uint32 {
 		return x.RelayAdviceId
 	}
 	return 0
+}
+
+func (x *Request) GetViaGateway() bool {
+	if x != nil {
+		return x.ViaGateway
+	}
+	return false
 }
 
 type Response struct {
@@ -3267,8 +3276,13 @@ type ResponseBatch struct {
 	ClusterTimeMicros int64 `protobuf:"varint,2,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
 	// No majority of clocks confirms that time, as on a node that has just started.
 	ClusterTimeUnconfirmed bool `protobuf:"varint,3,opt,name=cluster_time_unconfirmed,json=clusterTimeUnconfirmed,proto3" json:"cluster_time_unconfirmed,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// A client that sends fewer requests a second, to all shards, should use its gateway and not dial leaders.
+	MinDirectRate uint32 `protobuf:"varint,40,opt,name=min_direct_rate,json=minDirectRate,proto3" json:"min_direct_rate,omitempty"`
+	// The requests a second that the node serves as a leader; zero if they are few.
+	// A client should prefer a gateway with a far lower rate.
+	LeaderRate    uint32 `protobuf:"varint,41,opt,name=leader_rate,json=leaderRate,proto3" json:"leader_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -3320,6 +3334,20 @@ func (x *ResponseBatch) GetClusterTimeUnconfirmed() bool {
 		return x.ClusterTimeUnconfirmed
 	}
 	return false
+}
+
+func (x *ResponseBatch) GetMinDirectRate() uint32 {
+	if x != nil {
+		return x.MinDirectRate
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetLeaderRate() uint32 {
+	if x != nil {
+		return x.LeaderRate
+	}
+	return 0
 }
 
 type Replica struct {
@@ -3912,7 +3940,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xaf\x03\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xd0\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
@@ -3928,7 +3956,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
-	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xe1\x06\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\x12\x1f\n" +
+	"\vvia_gateway\x18( \x01(\bR\n" +
+	"viaGateway\"\xe1\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -3963,11 +3993,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\rR\x06weight\"o\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xad\x01\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xf6\x01\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
-	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed\"\xb1\x02\n" +
+	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed\x12&\n" +
+	"\x0fmin_direct_rate\x18( \x01(\rR\rminDirectRate\x12\x1f\n" +
+	"\vleader_rate\x18) \x01(\rR\n" +
+	"leaderRate\"\xb1\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +

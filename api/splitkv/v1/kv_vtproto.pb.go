@@ -890,6 +890,7 @@ func (m *Request) CloneVT() *Request {
 	r.Generation = m.Generation
 	r.RemainingMs = m.RemainingMs
 	r.RelayAdviceId = m.RelayAdviceId
+	r.ViaGateway = m.ViaGateway
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1040,6 +1041,8 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r := new(ResponseBatch)
 	r.ClusterTimeMicros = m.ClusterTimeMicros
 	r.ClusterTimeUnconfirmed = m.ClusterTimeUnconfirmed
+	r.MinDirectRate = m.MinDirectRate
+	r.LeaderRate = m.LeaderRate
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -2268,6 +2271,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.GetRoutes.EqualVT(that.GetRoutes) {
 		return false
 	}
+	if this.ViaGateway != that.ViaGateway {
+		return false
+	}
 	if !this.Resolution.EqualVT(that.Resolution) {
 		return false
 	}
@@ -2524,6 +2530,12 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		return false
 	}
 	if this.ClusterTimeUnconfirmed != that.ClusterTimeUnconfirmed {
+		return false
+	}
+	if this.MinDirectRate != that.MinDirectRate {
+		return false
+	}
+	if this.LeaderRate != that.LeaderRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4748,6 +4760,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.ViaGateway {
+		i--
+		if m.ViaGateway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.GetRoutes != nil {
 		size, err := m.GetRoutes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5246,6 +5270,20 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRate))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.MinDirectRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDirectRate))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ClusterTimeUnconfirmed {
 		i--
@@ -6421,6 +6459,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.GetRoutes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ViaGateway {
+		n += 3
+	}
 	if m.Resolution != nil {
 		l = m.Resolution.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6599,6 +6640,12 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.ClusterTimeUnconfirmed {
 		n += 2
+	}
+	if m.MinDirectRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinDirectRate))
+	}
+	if m.LeaderRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12274,6 +12321,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViaGateway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ViaGateway = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resolution", wireType)
@@ -13484,6 +13551,44 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClusterTimeUnconfirmed = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDirectRate", wireType)
+			}
+			m.MinDirectRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDirectRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRate", wireType)
+			}
+			m.LeaderRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19715,6 +19820,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViaGateway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ViaGateway = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resolution", wireType)
@@ -20923,6 +21048,44 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClusterTimeUnconfirmed = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDirectRate", wireType)
+			}
+			m.MinDirectRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDirectRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRate", wireType)
+			}
+			m.LeaderRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

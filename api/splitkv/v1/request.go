@@ -5,8 +5,8 @@ import "time"
 // DirectAdviceID is the ID of the RelayAdvice that names no relay.
 const DirectAdviceID = 1
 
-// IsRelayed reports whether the request's sender follows advice that names relays.
-func (r *Request) IsRelayed() bool { return r.RelayAdviceId > DirectAdviceID }
+// IsRelayed reports whether the request's sender uses a gateway or a relay by choice.
+func (r *Request) IsRelayed() bool { return r.ViaGateway || r.RelayAdviceId > DirectAdviceID }
 
 func (r *LoadRequest) getFirstKey() []byte {
 	if r.Mark != nil {

@@ -133,6 +133,9 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 		if err == nil && protocol == rpc.ProtocolKV && s.options.SampleMemberAddresses != nil {
 			welcome.MemberAddresses = s.options.SampleMemberAddresses()
 		}
+		if node, nodeErr := s.getNode(); err == nil && nodeErr == nil && hello.ClientSeed != 0 {
+			welcome.Gateways = node.FanIn().RankGateways(hello.ClientSeed, hello.ClientZone)
+		}
 		return welcome, err
 	})
 	if protocol == rpc.ProtocolPeer {

@@ -168,7 +168,7 @@ func (d *batchDecoder) shedRequest(element rpc.Field, transit, now time.Duration
 			write.Generation = f.Varint
 		case f.Number == rpc.RequestRemainingField && f.Content == nil:
 			write.RemainingMs = uint32(f.Varint)
-		case f.Number == rpc.RequestRelayAdviceField && f.Content == nil:
+		case (f.Number == rpc.RequestRelayAdviceField || f.Number == rpc.RequestViaGatewayField) && f.Content == nil:
 		case f.Number == rpc.RequestTxnField && f.Content != nil && txn == nil:
 			txn = f.Content
 		default:

@@ -21,6 +21,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -62,7 +63,12 @@ func newFakeNode(splitKeys ...string) *fakeNode {
 	return n
 }
 
-func (n *fakeNode) Routes() *routing.Table                 { return n.routes }
+func (n *fakeNode) Routes() *routing.Table { return n.routes }
+
+var idleMeter = fanin.NewMeter(fanin.Config{}, 1, nil)
+
+func (n *fakeNode) FanIn() *fanin.Meter { return idleMeter }
+
 func (n *fakeNode) ReadClusterTime() (ids.Timestamp, bool) { return testClusterTime, true }
 
 func (n *fakeNode) WithAddresses(route *pb.Route) *pb.Route {

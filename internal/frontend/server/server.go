@@ -31,6 +31,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -51,6 +52,7 @@ type Node interface {
 	CountStores() int
 	// CountBatchedRequests returns how many requests have waited for a log entry or a forward.
 	CountBatchedRequests() int64
+	FanIn() *fanin.Meter
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
 	ReadClusterTime() (now ids.Timestamp, isConfirmed bool)

@@ -171,6 +171,8 @@ func (s *stream) sendResponses() error {
 	}
 	now, isConfirmed := s.node.ReadClusterTime()
 	s.isSending, batch.ClusterTimeMicros, batch.ClusterTimeUnconfirmed = true, int64(now), !isConfirmed
+	advice := s.node.FanIn().GetAdvice()
+	batch.MinDirectRate, batch.LeaderRate = advice.MinDirectRate, advice.LeaderRate
 	return s.conn.Send(&batch.ResponseBatch)
 }
 

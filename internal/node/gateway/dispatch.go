@@ -59,7 +59,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	if local := g.GetReplica(route.GetShard().ShardID()); local != nil {
 		if view = local.View(); view.IsLeader && !view.IsFrozen {
 			g.attachRoutes(route, calls)
-			g.attachAdvice(route, calls)
+			g.attachAdvice(calls)
 			local.Submit(calls)
 			return
 		}
@@ -78,6 +78,8 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		case isIsolated && c.request.Generation != 0: // its client keeps routes, and can reach another member
 			c.fail(pb.Outcome_OUTCOME_REJECTED, isolated)
+		case now-c.arrival >= probeInterval && g.forwarder.isUnreachable(c, route):
+			c.fail(pb.Outcome_OUTCOME_REJECTED, unreachable)
 		case expectsLeader && now-c.arrival < electionWait:
 			waiting = append(waiting, c)
 		case c.mustReturn && expectsLeader: // the response must name the successor

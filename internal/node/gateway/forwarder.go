@@ -44,7 +44,7 @@ type forwardPeer struct {
 	unanswered              *budget.Account
 	clock                   admission.RemoteClock
 	replyTime, suspectUntil time.Duration
-	nextProbeTime           time.Duration
+	probes                  probeState
 	// silenceProbeTime is when checkSilence last asked for a reply.
 	silenceProbeTime time.Duration
 }
@@ -144,6 +144,8 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 		}
 	}
 	f.recordReplyLocked(pending.node, reply)
+	peer := f.peers[pending.node]
+	peer.probes.roundTrip = min(peer.probes.roundTrip, peer.replyTime-pending.time)
 	f.mu.Unlock()
 
 	if pending.onResult != nil {
@@ -155,7 +157,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 
 func (f *forwarder) recordReplyLocked(from ids.NodeID, reply *peerpb.ForwardReply) {
 	peer := f.getPeerLocked(from)
-	peer.replyTime, peer.suspectUntil = f.gateway.Runtime.Elapsed(), 0
+	peer.replyTime, peer.suspectUntil, peer.probes.unansweredCount = f.gateway.Runtime.Elapsed(), 0, 0
 	peer.clock.Observe(ids.Timestamp(reply.ClockMicros), peer.replyTime)
 }
 
@@ -205,14 +207,11 @@ func (f *forwarder) isSuspect(node ids.NodeID) bool {
 	return f.gateway.Runtime.Elapsed() < f.getPeerLocked(node).suspectUntil
 }
 
-// probeSuspect gives node a chance to answer, at most once in each silenceTimeout.
+// probeSuspect gives node a chance to answer, at most once in each probeInterval.
 func (f *forwarder) probeSuspect(node ids.NodeID, now time.Duration) {
 	f.mu.Lock()
 	peer := f.peers[node]
-	isDue := peer != nil && now < peer.suspectUntil && now >= peer.nextProbeTime
-	if isDue {
-		peer.nextProbeTime = now + silenceTimeout
-	}
+	isDue := peer != nil && now < peer.suspectUntil && peer.probes.claimProbe(now)
 	f.mu.Unlock()
 	if isDue {
 		f.gateway.requestReply(node)
@@ -243,8 +242,8 @@ func (f *forwarder) expire() {
 			peer.suspectUntil = now + suspectDuration
 		}
 		// A node that is only busy answers the probe before it becomes suspect.
-		if f.isSilent(pending, now+silenceTimeout/2) && now >= peer.nextProbeTime {
-			peer.nextProbeTime, silent = now+silenceTimeout/2, append(silent, pending.node)
+		if f.isSilent(pending, now+silenceTimeout/2) && peer.probes.claimProbe(now) {
+			silent = append(silent, pending.node)
 		}
 		if now-pending.time > forwardTimeout {
 			return true

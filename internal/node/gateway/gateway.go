@@ -23,7 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/credit"
-	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/transactions"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -62,10 +62,7 @@ type Options struct {
 	HasSplit      func(ids.ShardID) bool
 	Send          func(ids.NodeID, *peerpb.Message) bool
 	WithAddresses func(*pb.Route) *pb.Route
-	// Relays needs no SendProbe.
-	Relays relay.Options
-	// CanRelay reports whether other leaders should send their clients here.
-	CanRelay func() bool
+	FanIn         *fanin.Meter
 	// IsSlow, if set, reports whether requests should avoid this node.
 	IsSlow func() bool
 	// IsPeerDown, if set, reports whether a node is known to answer no ping.
@@ -77,7 +74,6 @@ type Options struct {
 // Gateway is safe for concurrent use.
 type Gateway struct {
 	Options
-	Advisor   *relay.Advisor
 	waiting   waitQueue
 	forwarder forwarder
 	searches  searchLimiter
@@ -100,13 +96,12 @@ func New(options Options) *Gateway {
 		gateway: g, lastID: options.Runtime.Uint64() >> 1, flows: newFlowTable(options.Queues),
 		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),
 	}
-	options.Relays.SendProbe = g.sendProbe
-	g.Advisor = relay.New(options.Relays)
 	return g
 }
 
 // Execute answers each of requests exactly once, within a few seconds.
 func (g *Gateway) Execute(requests []*pb.Request, responder Responder) {
+	g.FanIn.CountReceived(len(requests))
 	g.execute(requests, origin{responder: responder}, 0)
 }
 
@@ -165,12 +160,13 @@ func (g *Gateway) NotifyChange() {
 	g.forwarder.postRelease()
 }
 
-// Tick ends the forwards that got no reply, and checks the relays. The caller runs it several times a second.
+// Tick ends the forwards that got no reply, and updates the advice to clients. The caller runs it several times a second.
 func (g *Gateway) Tick() {
 	g.forwarder.refuseQueuedCalls(g.Runtime.Elapsed(), admission.ExpiredFailure)
 	g.forwarder.expire()
+	g.forwarder.failUnreachableCalls()
 	g.searches.removeEnded(g.Runtime.Elapsed())
-	g.Advisor.Tick()
+	g.FanIn.Tick(g.Runtime.Elapsed())
 }
 
 // NotifyPeerDown ends the forwards whose replies may have been lost.

@@ -13,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
-	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -47,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{Scheduler: sim.NewScheduler(1), t: t}
 	process := f.NewProcess("node")
 	f.Gateway = New(Options{
-		Relays:  relay.Options{Runtime: process},
+		FanIn:   fanin.NewMeter(fanin.Config{}, 9, func() []*pb.Node { return nil }),
 		Runtime: process, Self: 9, Rejections: new(atomic.Int64), Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
 		GetReplica:    func(ids.ShardID) *replica.Replica { return nil },
 		HasSplit:      func(ids.ShardID) bool { return false },
@@ -58,9 +58,9 @@ func newFixture(t *testing.T) *fixture {
 			}
 			if len(message.Forward.GetRequests()) > 0 && message.Forward.Id == routeQueryID {
 				f.routeQueryCount++
-			} else if message.Forward.GetProbe().GetSentNanos() < 0 {
+			} else if message.Forward.GetProbe() != nil {
 				f.probes = append(f.probes, sentMessage{to, message})
-			} else if message.Forward.GetProbe() == nil {
+			} else {
 				f.sent = append(f.sent, sentMessage{to, message})
 			}
 			return true
@@ -75,6 +75,11 @@ func newPut(id uint64, key string) *pb.Request {
 		Id: id, Generation: 1,
 		Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key)}}},
 	}
+}
+
+// newUnroutedPut is from a caller that keeps no routes, and so has no other gateway.
+func newUnroutedPut(id uint64, key string) *pb.Request {
+	return &pb.Request{Id: id, Txn: newPut(id, key).Txn}
 }
 
 func (f *fixture) submit(requests ...*pb.Request) {
@@ -234,7 +239,7 @@ func TestWriteWithIDLeavesSlowDeposedLeaderInDoubt(t *testing.T) {
 func TestWriteThatWasNeverSentIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.unreachable = []ids.NodeID{1, 2, 3}
-	f.submit(newPut(10, "a"))
+	f.submit(newUnroutedPut(10, "a"))
 	f.RunFor(holdTimeout - pollInterval)
 	require.Empty(t, f.responses, "the request must wait for a leader")
 	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_REJECTED})
@@ -367,7 +372,7 @@ func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f.unreachable = []ids.NodeID{1, 2, 3}
 	for range 600 {
 		f.RunFor(time.Millisecond)
-		f.submit(newPut(11, "a"))
+		f.submit(newUnroutedPut(11, "a"))
 	}
 	f.Routes.Update(newRoute(2, 1, 2, 2, "", ""))
 	f.unreachable = []ids.NodeID{1}

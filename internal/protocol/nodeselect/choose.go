@@ -1,10 +1,8 @@
 package nodeselect
 
 import (
-	"cmp"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -15,46 +13,31 @@ import (
 const UnknownGeneration = math.MaxUint64
 
 const (
-	// Nodes that are neither replicas nor relays get the requests of at most
-	// maxForwardedLeaderCount leaders within forwardedLeaderDuration.
-	maxForwardedLeaderCount = 4
-	forwardedLeaderDuration = 10 * time.Second
-	// maxForwarderCount bounds the number of those nodes, each of which must dial the leaders,
-	// and the connections opened for a key with no known route.
-	maxForwarderCount = 3
+	// A shard's requests avoid a node that could not serve one. Only the leader is worth an early return.
+	leaderAvoidDuration  = time.Second
+	gatewayAvoidDuration = 10 * time.Second
 )
 
 // Call is the state of one request across its attempts.
 type Call struct {
 	// Request is set before the first attempt.
 	Request *pb.Request
-	// RequestBytes is about the size of Request, once it has been sent.
+	// RequestBytes is about the size of Request.
 	RequestBytes int
-	// Suspect is set in a probe, which must go through another node.
-	Suspect *Node
-	// stalledLeader is the leader for which a probe's stalled attempt was meant, or nil.
-	stalledLeader *Node
-	// isConfirmation marks the second, larger probe of a link.
-	isLinkProbe, isConfirmation bool
 
 	// Node and SentAt describe the latest attempt.
 	Node   *Node
 	SentAt time.Duration
-	// route and relayed are as of the latest Choose. Either may be nil.
-	route   *pb.Route
-	relayed *relayedShard
+	// route, which may be nil, and isDirect are as of the latest Choose.
+	route    *pb.Route
+	isDirect bool
 
 	// newestRoute is valid while Selector.RouteUpdateCount equals routeUpdateCount.
 	newestRoute      *pb.Route
 	routeUpdateCount uint64
 
 	// failedNode could not serve the previous attempt.
-	failedNode   *Node
-	failureCount int
-	// isCharged says that the budget has paid for abandoning an attempt.
-	isCharged bool
-	// relayStallStart is when the stall behind the latest probe began, or zero if that was not on a relay.
-	relayStallStart time.Duration
+	failedNode *Node
 }
 
 // GetShardID returns the shard for which Choose last decided, or zero if it knew no route.
@@ -76,177 +59,158 @@ func (s *Selector) PrepareCall(call *Call) { s.findRoute(call) }
 // Choose returns the node for call's next attempt. Unless that node IsReady, the
 // call must wait and ask again: when that node's dial ends, and periodically.
 func (s *Selector) Choose(call *Call, now time.Duration) *Node {
-	return s.applyResponseBypass(call, s.chooseByRoute(call, now), now)
-}
-
-func (s *Selector) chooseByRoute(call *Call, now time.Duration) *Node {
-	call.route, call.relayed = s.findRoute(call), nil
-	shard := call.GetShardID()
+	s.repairHomes(now)
+	call.route = s.findRoute(call)
+	shard, leader := call.GetShardID(), s.getLeader(call.route)
 	if call.failedNode != nil {
 		// The key may belong to a child of the shard that the node failed.
-		call.failedNode.avoidForShard(shard, now)
+		call.failedNode.recordShardFailure(shard, now)
+		call.failedNode = nil
 	}
-	switch {
-	case call.Suspect != nil:
-		return s.chooseForProbe(call, now)
-	case call.route == nil:
-		return s.chooseWithoutRoute(call, now)
-	}
-
-	var preferred, substitute *Node
-	if call.relayed = s.relays.find(shard, now); call.relayed != nil {
-		preferred = s.pickRelay(call.relayed, shard, now)
-	} else {
-		preferred = s.getLeader(call.route)
-	}
-	if preferred.isUsable(shard, now) {
-		return preferred
-	}
-	candidates := s.listCandidates(call.route, call.relayed)
-	if substitute = findUsable(candidates, shard, now); substitute == nil && s.mayUseAnyNode(call.route, candidates, now) {
-		substitute = s.findAnyUsable(shard, now)
-	}
-	if substitute != nil {
-		s.dialLater(preferred, s.getDialSpread(call, substitute), now)
-		return substitute
-	}
-	if awaited := s.dials.awaitDial(append([]*Node{preferred}, candidates...), now); awaited != nil {
-		return awaited
-	}
-	if len(s.ready) == 0 {
-		return s.awaitAnyDial(now)
-	}
-	// Every reachable node has failed this shard, so they take turns.
-	if !slices.ContainsFunc(candidates, (*Node).IsReady) && s.mayUseAnyNode(call.route, candidates, now) {
-		candidates = s.listForwarders(now)
-	}
-	return findLeastAvoided(candidates, shard)
-}
-
-// getDialSpread returns the time within which to dial the node that call prefers to substitute.
-func (s *Selector) getDialSpread(call *Call, substitute *Node) time.Duration {
-	if call.relayed == nil {
-		return leaderDialSpread
-	} else if substitute == s.getLeader(call.route) {
-		return relayDialSpread
-	}
-	// Clients connect to random endpoints, so the relays among those share the load meanwhile.
-	spread := relayDialSpread
-	for _, ranked := range call.relayed.ranking {
-		if node := s.getNode(ranked.id); ranked.isRelay && node != nil && node.Index < s.dials.endpointCount {
-			spread += relayDialSpread
-		}
-	}
-	return spread
-}
-
-func (s *Selector) chooseWithoutRoute(call *Call, now time.Duration) *Node {
-	if call.Request.GetRoutes == nil && len(s.ready) > 0 && !s.pages.admitUnrouted(call.Request.FirstKey(), now) {
+	if call.route == nil && call.Request.GetRoutes == nil && len(s.ready) > 0 && !s.pages.admitUnrouted(call.Request.FirstKey(), now) {
 		return nil
 	}
-	node := s.findAnyUsable(0, now)
-	if node == nil && len(s.ready) < maxForwarderCount {
-		node = s.awaitAnyDial(now)
+	var node *Node
+	if call.isDirect = s.grant.allowsLeader(leader, now); call.isDirect {
+		node = s.findMember(call.route, leader, now)
 	}
 	if node == nil {
-		return findLeastAvoided(s.listForwarders(now), 0)
+		node = s.findGateway(shard, now)
+	}
+	if node == nil {
+		node = s.findLastResort(call.route, now)
+	}
+	return s.chooseConnection(call, node, now)
+}
+
+// findMember returns the leader, or else another replica, which hears of a new leader first. It may return nil.
+func (s *Selector) findMember(route *pb.Route, leader *Node, now time.Duration) *Node {
+	if leader.isUsable(route.GetShard().ShardID(), leaderAvoidDuration, now) {
+		return leader
+	}
+	if leader.canDial(now) && s.grant.grantedCount >= minDirectRequests {
+		s.dials.planDial(leader, now)
+	}
+	return findUsable(s.listReplicas(route), route.GetShard().ShardID(), now)
+}
+
+// findLastResort follows the failure of every connected gateway.
+func (s *Selector) findLastResort(route *pb.Route, now time.Duration) (node *Node) {
+	shard, replicas := route.GetShard().ShardID(), s.listReplicas(route)
+	if node = findUsable(replicas, shard, now); node != nil {
+		return node
+	}
+	// A client that has lost its homes replaces them. One whose homes reach no leader may be on the wrong side of a partition.
+	if len(s.ready) >= homeCount || len(s.gateways) == 0 {
+		node = s.dials.awaitDial(replicas, now)
+	}
+	if node == nil && len(s.ready) < keptConnectionCount {
+		node = s.awaitGatewayDial(now)
+	}
+	if node != nil {
+		return node
+	}
+	// The nodes take turns. Those with a working path go first.
+	getRank := func(n *Node) time.Duration {
+		if n.path.isOvertaken {
+			return Never
+		}
+		return n.shardFailureTimes[shard]
+	}
+	for _, other := range s.appendGateways(replicas) {
+		if other.IsReady() && (node == nil || getRank(other) < getRank(node)) {
+			node = other
+		}
 	}
 	return node
 }
 
-// listCandidates returns the nodes that are connected to the shard's leader anyway:
-// its relays, if any, and its replicas. Clients and shards differ in the order.
-func (s *Selector) listCandidates(route *pb.Route, relayed *relayedShard) []*Node {
+// listReplicas returns an order that differs between clients and shards.
+func (s *Selector) listReplicas(route *pb.Route) (nodes []*Node) {
 	replicas := route.GetShard().GetReplicas()
-	nodes := make([]*Node, 0, len(replicas))
-	add := func(id ids.NodeID) {
-		if node := s.getNode(id); node != nil {
+	for index := range replicas {
+		if node := s.getNode(replicas[(s.options.Seed>>1+route.Shard.Id+uint64(index))%uint64(len(replicas))].NodeID()); node != nil {
 			nodes = append(nodes, node)
 		}
-	}
-	if relayed != nil {
-		for _, ranked := range relayed.ranking {
-			add(ranked.id)
-		}
-	}
-	for index := range replicas {
-		add(replicas[(s.options.Seed>>1+route.Shard.Id+uint64(index))%uint64(len(replicas))].NodeID())
 	}
 	return nodes
 }
 
-// mayUseAnyNode reports whether a node other than candidates may forward to the route's leader.
-func (s *Selector) mayUseAnyNode(route *pb.Route, candidates []*Node, now time.Duration) bool {
-	if s.dials.reachesOnlyEndpoints(now) {
-		return true
-	}
-	// Once a connected candidate has failed, the shard is the likely cause, and further dials would slow its leader more.
-	if slices.ContainsFunc(candidates, (*Node).IsReady) {
-		return false
-	}
-	leader := ids.NodeID(route.LeaderNodeId)
-	maps.DeleteFunc(s.forwardedLeaders, func(_ ids.NodeID, until time.Duration) bool { return until <= now })
-	if s.forwardedLeaders[leader] != 0 || len(s.forwardedLeaders) < maxForwardedLeaderCount {
-		s.forwardedLeaders[leader] = now + forwardedLeaderDuration
-		return true
-	}
-	return !slices.ContainsFunc(candidates, func(node *Node) bool { return node.failureCount == 0 })
-}
-
-// listForwarders returns the oldest connections, because those change least often.
-func (s *Selector) listForwarders(now time.Duration) []*Node {
-	if s.dials.reachesOnlyEndpoints(now) {
-		return s.ready
-	}
-	return s.ready[:min(len(s.ready), maxForwarderCount)]
-}
-
-// findAnyUsable spreads the shards over the forwarders, so that no node gets a whole backlog.
-func (s *Selector) findAnyUsable(shard ids.ShardID, now time.Duration) *Node {
-	nodes := s.listForwarders(now)
-	if len(nodes) == 0 {
-		return nil
-	}
-	offset := uint64(shard) % uint64(len(nodes))
-	return cmp.Or(findUsable(nodes[offset:], shard, now), findUsable(nodes[:offset], shard, now))
-}
-
 func findUsable(nodes []*Node, shard ids.ShardID, now time.Duration) *Node {
 	for _, node := range nodes {
-		if node.isUsable(shard, now) {
+		if node.isUsable(shard, leaderAvoidDuration, now) {
 			return node
 		}
 	}
 	return nil
 }
 
-func findLeastAvoided(nodes []*Node, shard ids.ShardID) (best *Node) {
-	for _, node := range nodes {
-		if node.IsReady() && (best == nil || node.getPath(shard).avoidedUntil < best.getPath(shard).avoidedUntil) {
-			best = node
-		}
+// isUsable accepts a nil n.
+func (n *Node) isUsable(shard ids.ShardID, avoidDuration, now time.Duration) bool {
+	if !n.IsReady() || n.isBypassed(now) {
+		return false
 	}
-	return best
+	failureTime, hasFailed := n.shardFailureTimes[shard]
+	return !hasFailed || now-failureTime >= avoidDuration
 }
 
-// BeginAttempt records that call is sent to node, which Choose has just returned,
-// and sets the generation and the advice ID of its request.
+// recordShardFailure is for one shard, because a node may reach one leader and not another.
+func (n *Node) recordShardFailure(shard ids.ShardID, now time.Duration) {
+	if n.shardFailureTimes == nil {
+		n.shardFailureTimes = map[ids.ShardID]time.Duration{}
+	} else if _, isKnown := n.shardFailureTimes[shard]; !isKnown {
+		maps.DeleteFunc(n.shardFailureTimes, func(_ ids.ShardID, failureTime time.Duration) bool { return now-failureTime >= gatewayAvoidDuration })
+	}
+	n.shardFailureTimes[shard] = now
+}
+
+// BeginAttempt records that call is sent to node, which Choose has just returned, and sets the routing fields of its request.
 func (s *Selector) BeginAttempt(call *Call, node *Node, now time.Duration) {
 	call.Node, call.SentAt, node.lastUsed = node, now, now
+	s.countSent(node, now)
+	s.grant.countRequests(1+call.RequestBytes/bytesPerRequest, now)
 	request := call.Request
-	request.Generation, request.RelayAdviceId = UnknownGeneration, s.relays.getAdviceID(call.relayed)
+	request.Generation, request.ViaGateway = UnknownGeneration, false
 	switch {
-	case call.Suspect != nil || request.GetRoutes != nil:
-		request.RelayAdviceId = 0
+	case request.GetRoutes != nil:
 	case call.route == nil:
 		s.pages.unroutedCount++
-	case call.relayed != nil || node == s.getLeader(call.route):
+	case !call.isDirect:
+		request.Generation, request.ViaGateway = call.route.Shard.Generation, node.release >= ids.Release1
+	case uint64(node.id) == call.route.LeaderNodeId:
 		// Any other node may have become the leader, which only a route would say.
 		request.Generation = call.route.Shard.Generation
 	}
-	if relayed := call.relayed; relayed != nil && relayed.node != node {
-		relayed.node, relayed.progress = node, progress{}
+}
+
+// RecordResponse takes every response from node, also those to pings and to attempts that have ended. It reports whether a route was new.
+func (s *Selector) RecordResponse(node *Node, response *pb.Response, isLate bool, now time.Duration) (hasNewRoute bool) {
+	if s.countAnswered(node, response.Id == PingID, now); response.Id == PingID {
+		return false
 	}
-	progress := call.getProgress()
-	progress.unservedSince = cmp.Or(progress.unservedSince, now)
+	s.recordResponseSize(response, now)
+	for _, route := range response.Routes {
+		hasNewRoute = s.LearnRoute(route) || hasNewRoute
+	}
+	// The timeouts of all calls may be too short to see such a response.
+	if isLate && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE && len(response.Routes) > 0 {
+		node.getPrimary().recordShardFailure(response.Routes[0].GetShard().ShardID(), now)
+	}
+	return hasNewRoute
+}
+
+// RecordUnavailable notes that call's node reached no leader, or did not answer.
+func (s *Selector) RecordUnavailable(call *Call, now time.Duration) {
+	if !s.hasNodeBeenElected(call) {
+		call.failedNode = call.Node.getPrimary()
+		call.failedNode.recordShardFailure(call.GetShardID(), now)
+	}
+}
+
+// hasNodeBeenElected reports whether the attempt's node has become the leader
+// since the attempt was sent, and so failed only to forward it. A higher term of the same
+// leader is no evidence: it may predate the attempt, and a child's first route has term 0.
+func (s *Selector) hasNodeBeenElected(call *Call) bool {
+	route, node := s.findRoute(call), call.Node.getPrimary()
+	return route.GetTerm() > call.route.GetTerm() && s.getLeader(route) == node && s.getLeader(call.route) != node
 }

@@ -11,19 +11,15 @@ import (
 const Never = time.Duration(math.MaxInt64)
 
 const (
-	// A cutover shows a new leader to thousands of clients at once. Each dials it at a
-	// random moment within leaderDialSpread, or once it has sent maxForwardedCount
-	// requests elsewhere. A relay is more urgent, because the leader is near its limit.
-	leaderDialSpread  = 2 * time.Second
-	relayDialSpread   = 250 * time.Millisecond
-	maxForwardedCount = 32
+	// Idle clients that have lost their last connection redial within idleRedialSpread.
+	idleRedialSpread = 2 * time.Second
+	// handshakeRoundTrips is the least that a dial takes.
+	handshakeRoundTrips = 2
 
 	// At most maxRecentDialCount dials run that began within recentDialDuration. So fast
 	// dials are paced by their completions, and slow ones do not block the rest.
 	maxRecentDialCount = 64
 	recentDialDuration = 250 * time.Millisecond
-	// unreachableDelay without a connection to any learned address suggests that only the endpoints are reachable.
-	unreachableDelay = 2 * time.Second
 
 	minRedialBackoff = 50 * time.Millisecond
 	maxRedialBackoff = time.Second
@@ -41,8 +37,6 @@ func GetRedialDelay(failureCount int, random float64) time.Duration {
 type dialState struct {
 	// dialTime is when a planned dial is due, zero if a request waits for it; or when a running dial began.
 	dialTime time.Duration
-	// forwardedCount counts the requests sent elsewhere since the dial was planned.
-	forwardedCount int
 	// failureCount counts since the node was last ready.
 	failureCount int
 	redialTime   time.Duration
@@ -64,9 +58,6 @@ type dialPlanner struct {
 	meanDuration time.Duration
 	// anyNode is the last node that was dialed because no connection was usable.
 	anyNode *Node
-	// firstLearnedDialTime is when an address other than an endpoint was first
-	// dialed, and Never once such a dial has succeeded.
-	firstLearnedDialTime time.Duration
 }
 
 // GetNextDialTime returns when to call TakeDials. Any other method may advance it.
@@ -88,9 +79,7 @@ func (s *Selector) TakeDials(now time.Duration) (due []*Node) {
 		d.cancelDial(node)
 		node.phase, node.dialTime = phaseDialing, now
 		due, d.recent = append(due, node), append(d.recent, node)
-		if d.runningCount++; node.Index >= d.endpointCount {
-			d.firstLearnedDialTime = cmp.Or(d.firstLearnedDialTime, now)
-		}
+		d.runningCount++
 	}
 	return due
 }
@@ -98,7 +87,7 @@ func (s *Selector) TakeDials(now time.Duration) (due []*Node) {
 // planDial makes the dial of node due at dialTime at the latest.
 func (d *dialPlanner) planDial(node *Node, dialTime time.Duration) {
 	if node.phase == phaseIdle {
-		node.phase, node.dialTime, node.forwardedCount = phasePlanned, dialTime, 0
+		node.phase, node.dialTime = phasePlanned, dialTime
 		d.planned = append(d.planned, node)
 	}
 	node.dialTime, d.nextTime = min(node.dialTime, dialTime), min(d.nextTime, dialTime)
@@ -122,9 +111,6 @@ func (d *dialPlanner) finishDial(node *Node, hasSucceeded bool, now time.Duratio
 	d.recent = slices.DeleteFunc(d.recent, func(other *Node) bool { return other == node })
 	if d.runningCount--; hasSucceeded {
 		d.meanDuration += (now - node.dialTime - d.meanDuration) / 8
-		if node.Index >= d.endpointCount {
-			d.firstLearnedDialTime = Never
-		}
 	}
 }
 
@@ -133,11 +119,6 @@ func (d *dialPlanner) finishDial(node *Node, hasSucceeded bool, now time.Duratio
 func (d *dialPlanner) isAwaited(node *Node, now time.Duration) bool {
 	return node != nil && node.failureCount == 0 && (node.phase == phasePlanned && node.dialTime == 0 ||
 		node.phase == phaseDialing && now-node.dialTime < max(recentDialDuration, 2*d.meanDuration))
-}
-
-// reachesOnlyEndpoints reports whether the client seems to be behind a load balancer or a tunnel.
-func (d *dialPlanner) reachesOnlyEndpoints(now time.Duration) bool {
-	return d.firstLearnedDialTime != 0 && now-d.firstLearnedDialTime > unreachableDelay
 }
 
 // awaitDial returns the candidate for whose dial a request should wait, or nil. Unless
@@ -162,18 +143,6 @@ func findDialable(candidates []*Node, now time.Duration) (best *Node) {
 		}
 	}
 	return best
-}
-
-// dialLater plans the dial of a node, which may be nil, that a request would have preferred.
-func (s *Selector) dialLater(node *Node, spread, now time.Duration) {
-	if !node.canDial(now) {
-		return
-	}
-	if node.phase == phaseIdle {
-		s.dials.planDial(node, now+s.drawDuration(spread))
-	} else if node.forwardedCount++; node.forwardedCount == maxForwardedCount {
-		s.dials.planDial(node, now)
-	}
 }
 
 // awaitAnyDial is awaitDial among all known nodes.
@@ -204,6 +173,6 @@ func (s *Selector) drawDialable(now time.Duration) *Node {
 func (s *Selector) keepConnected(now time.Duration) {
 	if len(s.ready)+len(s.dials.planned)+s.dials.runningCount == 0 {
 		node := s.drawDialable(Never)
-		s.dials.planDial(node, now+s.drawDuration(leaderDialSpread<<min(node.failureCount, maxIdleRedialDoublings)))
+		s.dials.planDial(node, now+s.drawDuration(idleRedialSpread<<min(node.failureCount, maxIdleRedialDoublings)))
 	}
 }

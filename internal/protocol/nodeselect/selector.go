@@ -5,16 +5,13 @@
 // Thousands of clients see the same event at the same moment: a surge, a cutover,
 // a failure. So every rule is judged by what all of them do together:
 //
-//   - A request goes to its shard's leader, or to the relay that the client has
-//     picked from the leader's advice.
-//   - A client that lacks that connection goes on using one that it has, and dials
-//     at a random moment. Only a request that has no path makes it dial at once.
-//   - A node that forwards must be connected to the leader. Replicas and relays are,
-//     so any other node gets the requests of only a few leaders.
-//   - Silence does not tell a failed node from a busy one. A client moves its
-//     requests only on evidence, which one read through another node provides.
+//   - A client connects to two home gateways when it starts, and sends everything through
+//     the first. So none of those events causes a dial (gateways.go).
+//   - Only the busiest clients dial leaders. The nodes say how busy that is.
+//   - A client leaves a node that says it reaches no leader, or whose ping another
+//     node's has overtaken, and never one that is only slow to serve (paths.go).
 //
-// All times are positive readings of one monotonic clock. See journal/relays.md.
+// All times are positive readings of one monotonic clock. See journal/home-gateways.md.
 package nodeselect
 
 import (
@@ -26,6 +23,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
@@ -37,22 +35,25 @@ const keptConnectionCount = 3
 type Options struct {
 	// Endpoints are the addresses that the client knows at first.
 	Endpoints []string
-	// AttemptTimeout is how long a node may leave a first attempt unanswered.
+	// AttemptTimeout scales the detection of a failed path.
 	AttemptTimeout time.Duration
-	// Budget pays for probes, and for repeating an attempt that the leader may hold.
+	// Budget pays for repeating an attempt that the leader may hold.
 	Budget *retry.Budget
 	Seed   uint64
 }
 
-// Node is one address, with at most one connection.
+// Node is at most one connection to an address.
 type Node struct {
 	Address string
 	// Index counts a Selector's nodes from zero, so its owner can keep their connections in a slice.
 	Index int
-	// silenceCount connections have fallen silent in a row, the last at silenceTime.
-	silenceCount int
-	silenceTime  time.Duration
-	link         linkState
+	// primary is set in a bulk connection, which is that node's bulk.
+	primary, bulk *Node
+	// These outlast a connection, because the next would use the same link.
+	closures, bypasses backoff
+	bypassedUntil      time.Duration
+	// isWatched says that the node is in pathWatcher.nodes.
+	isWatched bool
 	nodeState
 }
 
@@ -60,11 +61,12 @@ type Node struct {
 type nodeState struct {
 	phase phase
 	dialState
-	// id is the node that the connection reached, or zero if its release does not say.
-	id ids.NodeID
-	pathState
-	send      sendState
-	responses responseState
+	// id and release are those of the node that the connection reached.
+	id                ids.NodeID
+	release           ids.Release
+	path              pathState
+	advice            advice
+	shardFailureTimes map[ids.ShardID]time.Duration
 	// isInitial is set for a connection that no request asked for.
 	isInitial bool
 	lastUsed  time.Duration
@@ -85,9 +87,6 @@ func (n *Node) IsReady() bool { return n != nil && n.phase == phaseReady }
 // Selector holds one client's knowledge of routes and nodes. It is not safe for
 // concurrent use, but Routes and PrepareCall are.
 type Selector struct {
-	// slowestAnswer is that of about the last AttemptTimeout.
-	slowestAnswer struct{ latency, time time.Duration }
-
 	Routes *routing.Table
 	// RouteUpdateCount counts the routes adopted.
 	RouteUpdateCount atomic.Uint64
@@ -95,18 +94,20 @@ type Selector struct {
 	options Options
 	random  *rand.Rand
 
-	nodes     []*Node // the endpoints first
-	ready     []*Node
-	byAddress map[string]*Node
+	// nodes has the endpoints first. Only nodeCount includes bulk connections.
+	nodes, ready []*Node
+	nodeCount    int
+	byAddress    map[string]*Node
 	// advertised has the address at which each node is said to be, and reached the one at which it is.
 	advertised, reached map[ids.NodeID]*Node
 
-	dials          dialPlanner
-	pages          routePager
-	relays         relayTable
-	responseBypass responseBypass
-	// forwardedLeaders says until when each leader counts against maxForwardedLeaderCount.
-	forwardedLeaders map[ids.NodeID]time.Duration
+	dials dialPlanner
+	pages routePager
+	paths pathWatcher
+	grant directGrant
+	// gateways are as a node last ranked them.
+	gateways                    []ids.NodeID
+	homeRepairTime, bulkEndTime time.Duration
 }
 
 // New returns a Selector with no route and no connection.
@@ -114,9 +115,8 @@ func New(options Options) *Selector {
 	s := &Selector{
 		Routes: routing.NewTable(), options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		byAddress: map[string]*Node{}, advertised: map[ids.NodeID]*Node{}, reached: map[ids.NodeID]*Node{},
-		dials:            dialPlanner{nextTime: Never},
-		relays:           relayTable{seed: options.Seed, shards: map[ids.ShardID]*relayedShard{}},
-		forwardedLeaders: map[ids.NodeID]time.Duration{},
+		dials: dialPlanner{nextTime: Never},
+		paths: pathWatcher{nextTime: Never},
 	}
 	for _, endpoint := range options.Endpoints {
 		s.AddNode(endpoint)
@@ -130,18 +130,11 @@ func (s *Selector) AddNode(address string) *Node {
 	node := s.byAddress[address]
 	if node == nil {
 		// address may alias a large buffer.
-		node = &Node{Address: strings.Clone(address), Index: len(s.nodes)}
+		node = &Node{Address: strings.Clone(address), Index: s.nodeCount}
+		s.nodeCount++
 		s.nodes, s.byAddress[node.Address] = append(s.nodes, node), node
 	}
 	return node
-}
-
-// ListAddresses returns the addresses of all known nodes.
-func (s *Selector) ListAddresses() (addresses []string) {
-	for _, node := range s.nodes {
-		addresses = append(addresses, node.Address)
-	}
-	return addresses
 }
 
 // getNode returns nil if no address of the node is known, or another node answers there.
@@ -174,30 +167,39 @@ func (s *Selector) LearnRoute(route *pb.Route) bool {
 			s.learnAddress(replica.NodeID(), route.Addresses[index])
 		}
 	}
-	predecessor := s.Routes.Lookup(route.GetShard().GetStart()).GetShard().ShardID()
 	if !s.Routes.UpdateWithCopy(route) {
 		return false
 	}
 	s.RouteUpdateCount.Add(1)
-	isSuperseded := s.Routes.Get(predecessor) == nil
-	s.inheritAvoidance(predecessor, route.Shard.ShardID(), isSuperseded)
-	s.relays.inherit(predecessor, route.Shard.ShardID(), isSuperseded)
 	return true
 }
 
-// MarkReady records that a connection to node has reached the node with id.
-func (s *Selector) MarkReady(node *Node, id ids.NodeID, now time.Duration) {
+// Greeting is what a node says when it accepts a connection.
+type Greeting struct {
+	NodeID   ids.NodeID
+	Release  ids.Release
+	Gateways []*peerpb.Gateway
+}
+
+// MarkReady records a new connection to node.
+func (s *Selector) MarkReady(node *Node, greeting Greeting, now time.Duration) {
 	s.dials.finishDial(node, true, now)
-	node.nodeState = nodeState{phase: phaseReady, id: id, isInitial: node.phase == phaseIdle}
-	if s.ready = append(s.ready, node); id != 0 {
-		s.reached[id] = node
+	state := nodeState{phase: phaseReady, id: greeting.NodeID, release: greeting.Release, isInitial: node.phase == phaseIdle}
+	if node.phase == phaseDialing {
+		state.path.pongTime, state.path.roundTrip = now, (now-node.dialTime)/handshakeRoundTrips
+	}
+	if node.nodeState = state; node.primary == nil {
+		s.ready, s.reached[node.id] = append(s.ready, node), node
+		s.learnGateways(greeting.Gateways, now)
 	}
 }
 
 // MarkFailed records a failed dial or a lost connection.
 func (s *Selector) MarkFailed(node *Node, now time.Duration) {
 	s.dials.finishDial(node, false, now)
+	s.paths.unansweredCount -= node.path.sentCount - node.path.answeredCount
 	if node.IsReady() {
+		s.homeRepairTime = now + homeRepairDelay + s.drawDuration(homeRepairDelay)
 		s.ready = slices.DeleteFunc(s.ready, func(other *Node) bool { return other == node })
 	}
 	if s.reached[node.id] == node {
@@ -215,7 +217,9 @@ func (s *Selector) MarkFailed(node *Node, now time.Duration) {
 // FindSurplus returns a connection that the client no longer needs, or nil. Its
 // first connections only serve as other paths, until it has enough that it chose.
 func (s *Selector) FindSurplus(now time.Duration) *Node {
-	index := slices.IndexFunc(s.ready, func(node *Node) bool { return node.isInitial && now-node.lastUsed > s.options.AttemptTimeout })
+	index := slices.IndexFunc(s.ready, func(node *Node) bool {
+		return node.isInitial && now-node.lastUsed > s.options.AttemptTimeout && !slices.Contains(s.gateways, node.id)
+	})
 	if index < 0 || len(s.ready) <= keptConnectionCount {
 		return nil
 	}

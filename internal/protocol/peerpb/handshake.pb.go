@@ -36,7 +36,10 @@ type Hello struct {
 	// Between nodes: the lane whose messages both ends may send on the connection.
 	Lane string `protobuf:"bytes,12,opt,name=lane,proto3" json:"lane,omitempty"`
 	// The sender's ids.Release.
-	Release       uint32 `protobuf:"varint,26,opt,name=release,proto3" json:"release,omitempty"`
+	Release uint32 `protobuf:"varint,26,opt,name=release,proto3" json:"release,omitempty"`
+	// From a client that asks for gateways: its random seed, and its zone if it names one.
+	ClientSeed    uint64 `protobuf:"fixed64,40,opt,name=client_seed,json=clientSeed,proto3" json:"client_seed,omitempty"`
+	ClientZone    string `protobuf:"bytes,41,opt,name=client_zone,json=clientZone,proto3" json:"client_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +130,73 @@ func (x *Hello) GetRelease() uint32 {
 	return 0
 }
 
+func (x *Hello) GetClientSeed() uint64 {
+	if x != nil {
+		return x.ClientSeed
+	}
+	return 0
+}
+
+func (x *Hello) GetClientZone() string {
+	if x != nil {
+		return x.ClientZone
+	}
+	return ""
+}
+
+// Gateway is a node through which a client may send all of its requests.
+type Gateway struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gateway) Reset() {
+	*x = Gateway{}
+	mi := &file_internal_protocol_peerpb_handshake_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gateway) ProtoMessage() {}
+
+func (x *Gateway) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_handshake_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
+func (*Gateway) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_handshake_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gateway) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Gateway) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code; zero if the connection is accepted.
@@ -141,6 +211,8 @@ type HelloReply struct {
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// For a client: the addresses of a few nodes of the cluster.
 	MemberAddresses []string `protobuf:"bytes,7,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
+	// For a client with a seed: its gateways, best first.
+	Gateways []*Gateway `protobuf:"bytes,40,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// As in Hello.
 	Release       uint32 `protobuf:"varint,26,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -149,7 +221,7 @@ type HelloReply struct {
 
 func (x *HelloReply) Reset() {
 	*x = HelloReply{}
-	mi := &file_internal_protocol_peerpb_handshake_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_handshake_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +233,7 @@ func (x *HelloReply) String() string {
 func (*HelloReply) ProtoMessage() {}
 
 func (x *HelloReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_handshake_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_handshake_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +246,7 @@ func (x *HelloReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloReply.ProtoReflect.Descriptor instead.
 func (*HelloReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_handshake_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_peerpb_handshake_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HelloReply) GetCode() uint32 {
@@ -226,6 +298,13 @@ func (x *HelloReply) GetMemberAddresses() []string {
 	return nil
 }
 
+func (x *HelloReply) GetGateways() []*Gateway {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 func (x *HelloReply) GetRelease() uint32 {
 	if x != nil {
 		return x.Release
@@ -237,7 +316,7 @@ var File_internal_protocol_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\x8a\x02\n" +
+	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xcc\x02\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x1d\n" +
 	"\n" +
@@ -249,7 +328,14 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12.\n" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12\x12\n" +
 	"\x04lane\x18\f \x01(\tR\x04lane\x12\x18\n" +
-	"\arelease\x18\x1a \x01(\rR\arelease\"\x90\x02\n" +
+	"\arelease\x18\x1a \x01(\rR\arelease\x12\x1f\n" +
+	"\vclient_seed\x18( \x01(\x06R\n" +
+	"clientSeed\x12\x1f\n" +
+	"\vclient_zone\x18) \x01(\tR\n" +
+	"clientZone\"<\n" +
+	"\aGateway\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc6\x02\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -259,7 +345,8 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12)\n" +
-	"\x10member_addresses\x18\a \x03(\tR\x0fmemberAddresses\x12\x18\n" +
+	"\x10member_addresses\x18\a \x03(\tR\x0fmemberAddresses\x124\n" +
+	"\bgateways\x18( \x03(\v2\x18.splitkv.peer.v1.GatewayR\bgateways\x12\x18\n" +
 	"\arelease\x18\x1a \x01(\rR\areleaseB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
@@ -274,17 +361,19 @@ func file_internal_protocol_peerpb_handshake_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_handshake_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_peerpb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_peerpb_handshake_proto_goTypes = []any{
 	(*Hello)(nil),      // 0: splitkv.peer.v1.Hello
-	(*HelloReply)(nil), // 1: splitkv.peer.v1.HelloReply
+	(*Gateway)(nil),    // 1: splitkv.peer.v1.Gateway
+	(*HelloReply)(nil), // 2: splitkv.peer.v1.HelloReply
 }
 var file_internal_protocol_peerpb_handshake_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: splitkv.peer.v1.HelloReply.gateways:type_name -> splitkv.peer.v1.Gateway
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_handshake_proto_init() }
@@ -298,7 +387,7 @@ func file_internal_protocol_peerpb_handshake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_handshake_proto_rawDesc), len(file_internal_protocol_peerpb_handshake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

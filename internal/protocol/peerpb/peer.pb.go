@@ -2135,12 +2135,8 @@ type ForwardProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The prober's monotonic clock, echoed in the reply.
 	SentNanos int64 `protobuf:"varint,1,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
-	// The rest describes the node that replies.
-	NodeId uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// It is stopping or unhealthy, and should not be a relay.
-	IsUnfit bool `protobuf:"varint,3,opt,name=is_unfit,json=isUnfit,proto3" json:"is_unfit,omitempty"`
-	// It advises relays itself.
-	IsAdvising    bool `protobuf:"varint,4,opt,name=is_advising,json=isAdvising,proto3" json:"is_advising,omitempty"`
+	// The node that replies.
+	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2187,20 +2183,6 @@ func (x *ForwardProbe) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
-}
-
-func (x *ForwardProbe) GetIsUnfit() bool {
-	if x != nil {
-		return x.IsUnfit
-	}
-	return false
-}
-
-func (x *ForwardProbe) GetIsAdvising() bool {
-	if x != nil {
-		return x.IsAdvising
-	}
-	return false
 }
 
 // Command is an administrative request for a shard's leader.
@@ -3423,14 +3405,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x05 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12\x16\n" +
 	"\x06credit\x18\x1e \x01(\rR\x06credit\x12\x1f\n" +
 	"\vwaiting_ids\x182 \x03(\rR\n" +
-	"waitingIds\"\x82\x01\n" +
+	"waitingIds\"R\n" +
 	"\fForwardProbe\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x19\n" +
-	"\bis_unfit\x18\x03 \x01(\bR\aisUnfit\x12\x1f\n" +
-	"\vis_advising\x18\x04 \x01(\bR\n" +
-	"isAdvising\"\xd8\x03\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd8\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +

@@ -23,8 +23,6 @@ const (
 	CauseOverload Cause = iota
 	// CauseFailover is an unavailable shard or an unanswered attempt.
 	CauseFailover
-	// CauseProbe is a read that looks for another path. Retries on a failed path cannot starve it.
-	CauseProbe
 	causeCount
 )
 
@@ -48,16 +46,10 @@ func (b *Budget) Deposit(now time.Duration) {
 }
 
 // Withdraw spends one retry, and reports whether the budget held one for cause.
-func (b *Budget) Withdraw(cause Cause) bool { return b.WithdrawAll(cause, 1) }
-
-// WithdrawAll spends retryCount retries, or none if the budget holds fewer for cause.
-func (b *Budget) WithdrawAll(cause Cause, retryCount int) bool {
-	if b.surpluses[cause]+idleBudget < float64(retryCount) {
+func (b *Budget) Withdraw(cause Cause) bool {
+	if b.surpluses[cause]+idleBudget < 1 {
 		return false
 	}
-	b.surpluses[cause] -= float64(retryCount)
+	b.surpluses[cause]--
 	return true
 }
-
-// Refund undoes a Withdraw whose result shows that a path had failed, and no leader was overloaded.
-func (b *Budget) Refund(cause Cause) { b.surpluses[cause]++ }

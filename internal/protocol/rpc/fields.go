@@ -18,6 +18,7 @@ const (
 	RequestGenerationField  = 6
 	RequestRemainingField   = 7
 	RequestRelayAdviceField = 8
+	RequestViaGatewayField  = 40
 
 	txnConditionsField = 1
 	txnPhaseField      = 50

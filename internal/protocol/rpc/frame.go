@@ -15,6 +15,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 // frameHeaderBytes covers the payload's length and its CRC-32C, both
@@ -35,8 +36,9 @@ type Conn struct {
 	Socket *eventloop.Socket
 	// Reached is the node that accepted the connection. Only the dialer has it.
 	Reached Identity
-	// MemberAddresses is that of the Welcome.
+	// MemberAddresses and Gateways are those of the Welcome.
 	MemberAddresses []string
+	Gateways        []*peerpb.Gateway
 	// ReachedMaxVersion is the highest cluster version that its release knows, or zero for version 1.
 	ReachedMaxVersion ids.ClusterVersion
 	// ReachedRelease is its release. The accepting end finds the dialer's in the Hello.

@@ -132,7 +132,7 @@ func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
 		return fmt.Errorf("not accepted (is it a splitkv node, and are the TLS settings right?): %w", err)
 	}
 	c.ReachedMaxVersion, c.MemberAddresses = ids.ClusterVersion(reply.MaxClusterVersion), reply.MemberAddresses
-	c.ReachedRelease = ids.Release(reply.Release)
+	c.ReachedRelease, c.Gateways = ids.Release(reply.Release), reply.Gateways
 	c.Reached = Identity{
 		ClusterID: reply.ClusterId, NodeID: ids.NodeID(reply.NodeId), ClusterVersion: ids.ClusterVersion(reply.ClusterVersion),
 	}
@@ -157,6 +157,8 @@ type Welcome struct {
 	Identity
 	// MemberAddresses lets a client find the cluster once the nodes that it knew have left.
 	MemberAddresses []string
+	// Gateways answers Hello.client_seed.
+	Gateways []*peerpb.Gateway
 }
 
 // AcceptFrames completes the handshake after ReadPreface. An error from
@@ -188,7 +190,7 @@ func AcceptFrames(
 	err := conn.Send(&peerpb.HelloReply{
 		Code: uint32(reply.Code()), Message: reply.Message(), ClusterId: self.ClusterID, NodeId: uint64(self.NodeID),
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), ClusterVersion: uint32(self.ClusterVersion),
-		MemberAddresses: self.MemberAddresses, Release: uint32(ids.CurrentRelease),
+		MemberAddresses: self.MemberAddresses, Gateways: self.Gateways, Release: uint32(ids.CurrentRelease),
 	})
 	if refusal != nil {
 		return nil, nil, refusal

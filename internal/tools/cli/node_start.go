@@ -9,7 +9,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/daemon"
-	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/platform/heap"
 	"github.com/finchline/splitkv/internal/platform/vmclock"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -38,7 +38,7 @@ leaderships, finishes its requests and exits.`,
 			}
 			command.SetErr(config.LogSink.PriorityWriter()) // The final error must not block the exit.
 			if hasEagerRelays {
-				config.RelayConfig = relay.EagerConfig
+				config.FanInConfig = fanin.EagerConfig
 			}
 			if packetRate > 0 {
 				rpc.LimitFrameRate(int(packetRate))
@@ -95,7 +95,7 @@ leaderships, finishes its requests and exits.`,
 	flags.StringVar(&config.SeedDirectory, "seed-dir", "", "table files with which a founder's user shard starts")
 	flags.StringVar(&config.VMClockPath, "vmclock", vmclock.DevicePath, "file with the virtual machine's generation counter")
 	flags.BoolVar(&injectsFaults, "fault-injection", false, "read network faults from standard input")
-	flags.BoolVar(&hasEagerRelays, "eager-relays", false, "advise relays under any load")
+	flags.BoolVar(&hasEagerRelays, "eager-relays", false, "send clients through gateways under any load")
 	flags.UintVar(&packetRate, "packet-rate", 0, "cap on the frames sent per second, to model a machine's limit of packets")
 	for _, name := range []string{"seed-dir", "vmclock", "fault-injection", "eager-relays", "packet-rate"} {
 		flags.Lookup(name).Hidden = true

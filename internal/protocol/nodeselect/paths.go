@@ -1,0 +1,252 @@
+package nodeselect
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/retry"
+)
+
+// Slow is not dead. A node answers every request, and says so if it reaches no leader, so a late
+// response is no reason to repeat or to dial. It only causes a ping, which waits in the same
+// sockets and links as the requests, but in no shard's queue. There is one rule for leaving a
+// path: its ping is still unanswered, and a later ping on another connection has overtaken it.
+// A busy shard, a busy client and a saturated downlink that all connections share cannot meet it.
+//
+// With the default AttemptTimeout, the first ping leaves 125 ms after the
+// request, the second at 250 ms, and the client leaves at 375 ms.
+
+const (
+	// PingID is the ID of every ping, and of no attempt.
+	PingID = 0
+	// MaxCheapRepeatBytes bounds the requests whose repeats take little from a link that all paths share.
+	MaxCheapRepeatBytes = 32 << 10
+	// LiveTimeoutFactor extends an attempt's timeout on a working path beyond the longest time that nodes hold a request.
+	LiveTimeoutFactor = 8
+	// A silent connection is closed after AttemptTimeout if it is the only one, and otherwise closeTimeoutFactor times later.
+	closeTimeoutFactor = 4
+	// A backoff doubles up to maxDoublings times, until backoffMemory has passed without an event.
+	maxDoublings  = 3
+	backoffMemory = 30 * time.Second
+)
+
+// NewPing returns a request that a node answers by itself, with no content.
+func NewPing() *pb.Request {
+	return &pb.Request{Id: PingID, GetRoutes: &pb.GetRoutesRequest{Start: []byte{0}, End: []byte{0}, Limit: 1}}
+}
+
+type backoff struct {
+	eventCount int
+	eventTime  time.Duration
+}
+
+func (b *backoff) scaleDuration(first, now time.Duration) time.Duration {
+	if now-b.eventTime > backoffMemory {
+		b.eventCount = 0
+	}
+	return first << min(b.eventCount, maxDoublings)
+}
+
+func (b *backoff) recordEvent(now time.Duration) { b.eventCount, b.eventTime = b.eventCount+1, now }
+
+// pathState describes a connection's progress. It outlasts calls, whose timeouts may all be too short to see a failure.
+type pathState struct {
+	sentCount, answeredCount int
+	// At markTime, markCount requests had been sent. silenceStart is the last progress. Both times are zero while nothing is unanswered.
+	markCount              int
+	markTime, silenceStart time.Duration
+	// pingTime is zero unless a ping is unanswered.
+	pingTime, nextPingTime time.Duration
+	// pongTime and roundTrip are those of the last ping or handshake that was answered.
+	pongTime, roundTrip time.Duration
+	lastCheckTime       time.Duration
+	isOvertaken         bool
+}
+
+// pathWatcher schedules the checks of all connections.
+type pathWatcher struct {
+	// nodes includes all that have an unanswered request.
+	nodes           []*Node
+	unansweredCount int
+	nextTime        time.Duration
+}
+
+// PathSample is what a connection's socket shows.
+type PathSample struct {
+	// IsProcessLate says that bytes wait for this process to read or write them.
+	IsProcessLate bool
+	// IsTransferring says that a large frame is crossing the link.
+	IsTransferring bool
+}
+
+// PathAction says what to do about a connection.
+type PathAction struct {
+	// PingTarget, if set, must be sent NewPing.
+	PingTarget *Node
+	// MayRepeat says to call ClaimRepeat for each attempt on the connection.
+	MayRepeat bool
+	MustClose bool
+}
+
+// GetPingDelay returns how long a response or a ping may take before the client acts.
+func (s *Selector) GetPingDelay() time.Duration { return s.options.AttemptTimeout / 8 }
+
+func (s *Selector) getCheckTime(path *pathState) time.Duration {
+	if path.pingTime != 0 {
+		return path.lastCheckTime + s.GetPingDelay()/2
+	}
+	return max(path.markTime+s.GetPingDelay(), path.nextPingTime)
+}
+
+func (s *Selector) countSent(node *Node, now time.Duration) {
+	path := &node.path
+	path.sentCount++
+	s.paths.unansweredCount++
+	if path.markTime == 0 {
+		path.markCount, path.markTime, path.silenceStart = path.sentCount, now, now
+	}
+	if s.paths.nextTime = min(s.paths.nextTime, s.getCheckTime(path)); !node.isWatched {
+		node.isWatched, s.paths.nodes = true, append(s.paths.nodes, node)
+	}
+}
+
+func (s *Selector) countAnswered(node *Node, isPong bool, now time.Duration) {
+	path := &node.path
+	if isPong && path.pingTime != 0 {
+		path.pongTime, path.roundTrip, path.pingTime, path.isOvertaken = now, now-path.pingTime, 0, false
+	}
+	if path.answeredCount == path.sentCount {
+		return
+	}
+	switch path.answeredCount, path.silenceStart = path.answeredCount+1, now; {
+	case path.answeredCount == path.sentCount:
+		path.markTime, path.silenceStart = 0, 0
+	case path.answeredCount >= path.markCount:
+		path.markCount, path.markTime = path.sentCount, now
+	}
+	if s.paths.unansweredCount--; s.paths.unansweredCount == 0 {
+		s.paths.nextTime = Never
+	}
+}
+
+// GetNextCheckTime returns when to call TakeDueChecks. Any other method may change it.
+func (s *Selector) GetNextCheckTime() time.Duration { return s.paths.nextTime }
+
+// TakeDueChecks returns the nodes that need CheckPath.
+func (s *Selector) TakeDueChecks(now time.Duration) (due []*Node) {
+	s.paths.nextTime = Never
+	s.paths.nodes = slices.DeleteFunc(s.paths.nodes, func(node *Node) bool {
+		node.isWatched = node.path.markTime != 0
+		return !node.isWatched
+	})
+	for _, node := range s.paths.nodes {
+		checkTime := s.getCheckTime(&node.path)
+		if checkTime <= now {
+			due, checkTime = append(due, node), now+s.GetPingDelay()/2
+		}
+		s.paths.nextTime = min(s.paths.nextTime, checkTime)
+	}
+	return due
+}
+
+// CheckPath decides about a connection whose responses are late.
+func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (action PathAction) {
+	path, delay := &node.path, s.GetPingDelay()
+	switch {
+	case path.markTime == 0 || now < s.getCheckTime(path):
+		return action
+	case sample.IsProcessLate:
+		// A process that is short of CPU would otherwise spend the rest of it on pings and dials.
+		if path.silenceStart = now; path.pingTime != 0 {
+			path.pingTime, path.lastCheckTime = path.pingTime+now-path.lastCheckTime, now
+		}
+		return action
+	case path.pingTime == 0:
+		path.silenceStart = max(path.silenceStart, now-delay) // This process may have been paused.
+		return PathAction{PingTarget: s.beginPing(node, now)}
+	case sample.IsTransferring:
+		path.silenceStart = now
+	}
+	path.lastCheckTime = now
+	if now-path.silenceStart >= s.getCloseTimeout(node, now) {
+		node.closures.recordEvent(now)
+		return PathAction{MustClose: true}
+	}
+	if hasRequests := path.sentCount-path.answeredCount > 1; hasRequests && !path.isOvertaken && now-path.pingTime >= delay {
+		action.PingTarget = s.comparePaths(node, now)
+	}
+	action.MayRepeat = path.isOvertaken && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout)
+	return action
+}
+
+func (s *Selector) isSilent(path *pathState, now time.Duration) bool {
+	return now-path.silenceStart >= 2*s.GetPingDelay()
+}
+
+// getCloseTimeout doubles for a node that has fallen silent before, because more dials would slow it further.
+func (s *Selector) getCloseTimeout(node *Node, now time.Duration) time.Duration {
+	timeout := node.closures.scaleDuration(s.options.AttemptTimeout, now)
+	if len(s.ready) > 1 {
+		return max(timeout, closeTimeoutFactor*s.options.AttemptTimeout)
+	}
+	return timeout
+}
+
+func (s *Selector) beginPing(node *Node, now time.Duration) *Node {
+	node.path.pingTime, node.path.lastCheckTime, node.path.nextPingTime = now, now, now+s.options.AttemptTimeout/2
+	s.countSent(node, now)
+	return node
+}
+
+// comparePaths leaves suspect if its ping has been overtaken. Otherwise it returns the next node to ping, or nil.
+func (s *Selector) comparePaths(suspect *Node, now time.Duration) *Node {
+	path, delay := &suspect.path, s.GetPingDelay()
+	var unpinged *Node
+	isPending, isSilent := false, s.isSilent(path, now)
+	for _, node := range s.appendGateways(nil) {
+		switch other := &node.path; {
+		case node == suspect.getPrimary(), node.isBypassed(now) && !isSilent:
+		case other.pongTime-other.roundTrip >= path.pingTime:
+			if isPending = true; now-path.pingTime >= delay+max(delay, other.roundTrip*5/4) {
+				s.leavePath(suspect, now)
+				return nil
+			}
+		case !node.IsAwaitingPong():
+			unpinged = cmp.Or(unpinged, node)
+		case now-other.pingTime < delay:
+			isPending = true
+		}
+	}
+	switch {
+	case isPending:
+	case unpinged != nil:
+		return s.beginPing(unpinged, now)
+	case isSilent && (len(s.ready) < homeCount || len(s.ready) <= keptConnectionCount && now-path.silenceStart >= 2*s.options.AttemptTimeout):
+		s.awaitGatewayDial(now)
+	}
+	return nil
+}
+
+func (s *Selector) leavePath(node *Node, now time.Duration) {
+	// A queue is what a bulk connection is for.
+	if node.path.isOvertaken = true; node.primary == nil || s.isSilent(&node.path, now) {
+		node = node.getPrimary()
+		node.bypassedUntil = now + node.bypasses.scaleDuration(2*s.options.AttemptTimeout, now)
+		node.bypasses.recordEvent(now)
+	}
+}
+
+// IsAwaitingPong reports whether a ping of n is unanswered.
+func (n *Node) IsAwaitingPong() bool { return n.path.pingTime != 0 }
+
+func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
+
+// ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
+// still hold it, so that spends the budget, unless the node has been silent for a whole AttemptTimeout.
+func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
+	path, timeout := &call.Node.path, s.options.AttemptTimeout
+	return now-path.silenceStart >= timeout ||
+		(call.RequestBytes <= MaxCheapRepeatBytes || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
+}

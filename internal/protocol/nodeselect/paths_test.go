@@ -1,0 +1,119 @@
+package nodeselect
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// pathRun is what a client did about the unanswered calls on its first home.
+type pathRun struct {
+	pingCount, repeatCount, dialCount int
+	// These count from the calls' start, and are zero if the event did not occur.
+	leaveTime, firstRepeatTime, closeTime time.Duration
+}
+
+type pathCase struct {
+	// The round trips of pings to the first home, and to every other node.
+	firstRoundTrip, otherRoundTrip time.Duration
+	// isAnswering makes the first home deliver a response every 100 ms.
+	isAnswering bool
+	sample      PathSample
+}
+
+const stalledCallCount = 100
+
+func (c pathCase) run(t *testing.T, duration time.Duration) (run pathRun) {
+	f, first, _ := newHomeFixture(t)
+	start, pongTimes := f.now, map[*Node]time.Duration{}
+	var calls []*Call
+	for range stalledCallCount {
+		f.grant.requestRate = 0
+		calls = append(calls, f.send("a"))
+	}
+	recordTime := func(field *time.Duration, hasOccurred bool) {
+		if *field == 0 && hasOccurred {
+			*field = f.now - start
+		}
+	}
+	for f.now < start+duration && run.closeTime == 0 {
+		run.dialCount += f.completeDials(time.Millisecond)
+		if c.isAnswering && (f.now-start)%(100*time.Millisecond) == 0 {
+			f.serve(first)
+		}
+		for node, pongTime := range pongTimes {
+			if pongTime == f.now {
+				f.RecordResponse(node, &pb.Response{Id: PingID}, true, f.now)
+			}
+		}
+		for _, node := range f.TakeDueChecks(f.now) {
+			action := f.CheckPath(node, c.sample, f.now)
+			if target := action.PingTarget; target != nil {
+				if run.pingCount, pongTimes[target] = run.pingCount+1, f.now+c.otherRoundTrip; target == first {
+					pongTimes[target] = f.now + c.firstRoundTrip
+				}
+			}
+			for action.MayRepeat && node == first && len(calls) > 0 && f.ClaimRepeat(calls[0], f.now) {
+				calls, run.repeatCount = calls[1:], run.repeatCount+1
+			}
+			recordTime(&run.closeTime, action.MustClose)
+		}
+		recordTime(&run.firstRepeatTime, run.repeatCount > 0)
+		recordTime(&run.leaveTime, f.findGateway(2, f.now) != first)
+	}
+	return run
+}
+
+func TestSlownessAloneCausesOnlyPings(t *testing.T) {
+	for name, test := range map[string]struct {
+		pathCase
+		maxPingCount int
+	}{
+		"busy shard":              {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond}, 7},
+		"all paths are slow":      {pathCase{firstRoundTrip: time.Second, otherRoundTrip: 800 * time.Millisecond}, 13},
+		"all paths are saturated": {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Hour, isAnswering: true}, 3},
+		"client is short of CPU":  {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsProcessLate: true}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := test.run(t, 3500*time.Millisecond)
+			require.LessOrEqual(t, run.pingCount, test.maxPingCount)
+			require.Equal(t, pathRun{pingCount: run.pingCount}, run)
+		})
+	}
+}
+
+func TestSilentNodeIsLeftAndLaterClosed(t *testing.T) {
+	silent := pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond}
+	require.Equal(t, 10, silent.run(t, 900*time.Millisecond).repeatCount, "a new client's budget")
+	run := silent.run(t, time.Minute)
+	require.InDelta(t, 375*time.Millisecond, run.leaveTime, float64(10*time.Millisecond))
+	require.Equal(t, run.leaveTime, run.firstRepeatTime)
+	require.Equal(t, stalledCallCount, run.repeatCount)
+	require.InDelta(t, closeTimeoutFactor*time.Second, run.closeTime, float64(100*time.Millisecond))
+	require.Zero(t, run.dialCount)
+}
+
+// The rule needs no sample of a socket, so it holds for any rate, in both directions, and behind a proxy.
+func TestSlowLinkIsLeftWithinBudget(t *testing.T) {
+	run := pathCase{firstRoundTrip: 3 * time.Second, otherRoundTrip: time.Millisecond, isAnswering: true}.run(t, 2*time.Second)
+	require.InDelta(t, 475*time.Millisecond, run.leaveTime, float64(10*time.Millisecond))
+	require.InDelta(t, 1250*time.Millisecond, run.firstRepeatTime, float64(50*time.Millisecond))
+	require.Equal(t, 10, run.repeatCount, "a new client's budget")
+	require.Zero(t, run.closeTime)
+}
+
+func TestOnlyConnectionIsRedialedLessAndLessOften(t *testing.T) {
+	f, dialCount := newFixture(1, 1), 0
+	for end := f.now + time.Minute; f.now < end; dialCount += f.completeDials(50 * time.Millisecond) {
+		f.send("a")
+		for _, node := range f.TakeDueChecks(f.now) {
+			if f.CheckPath(node, PathSample{}, f.now).MustClose {
+				f.MarkFailed(node, f.now)
+			}
+		}
+	}
+	require.InDelta(t, 9, dialCount, 1)
+}
