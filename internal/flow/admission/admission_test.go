@@ -86,7 +86,7 @@ func (m *loadModel) run(duration time.Duration, arrivalRate, serviceRate int) (r
 	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
 		m.queue.Update(m.now)
 		for range arrivalRate {
-			result.failureCounts[m.queue.Push(testItem{Deadline: Deadline{m.now, m.timeout}})]++
+			result.failureCounts[m.queue.Push(testItem{Deadline: Deadline{Arrival: m.now, Timeout: m.timeout}})]++
 		}
 		served, _, expired := m.queue.Pop(serviceRate, math.MaxInt, m.now)
 		result.expiredCount += len(expired)

@@ -66,7 +66,7 @@ func (b *Backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
 // Refuses is for a queue that keeps its own requests. It reports whether one with
 // timeout must not join waitingCount others, the oldest of which has waited for delay.
 func (b *Backlog) Refuses(timeout time.Duration, waitingCount int, delay, now time.Duration) bool {
-	isRefused := b.update(waitingCount*RequestOverheadBytes, delay, now).refusesDeadline(Deadline{now, timeout})
+	isRefused := b.update(waitingCount*RequestOverheadBytes, delay, now).refusesDeadline(Deadline{Arrival: now, Timeout: timeout})
 	if isRefused {
 		b.recordRefusal()
 	}

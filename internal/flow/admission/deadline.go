@@ -30,21 +30,18 @@ type Deadline struct {
 	Arrival time.Duration
 	// Timeout counts from Arrival. It is zero if the caller did not state one.
 	Timeout time.Duration
+	// HasCredit says that the sender keeps the excess of an overload to itself, so no Queue refuses the request as such.
+	HasCredit bool
 }
 
 // NewDeadline returns the Deadline of a request with the given remaining_ms.
 func NewDeadline(arrival time.Duration, remainingMs uint32) Deadline {
-	return Deadline{arrival, time.Duration(remainingMs) * time.Millisecond}
+	return Deadline{Arrival: arrival, Timeout: time.Duration(remainingMs) * time.Millisecond}
 }
 
 // GetExpiry returns the last time at which the request's execution may start.
 func (d Deadline) GetExpiry() time.Duration {
 	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, MaxWait), MaxWait)
-}
-
-// getSendExpiry is GetExpiry for a request that has yet to be forwarded, and to pass the leader's queue.
-func (d Deadline) getSendExpiry() time.Duration {
-	return d.Arrival + min(cmp.Or(d.Timeout/2, MaxWait), MaxWait)
 }
 
 // GetRemainingMs returns the remaining_ms with which to send the request on.

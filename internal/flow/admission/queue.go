@@ -31,7 +31,6 @@ type Queue[T Item] struct {
 	// No entry expires before nextExpiry.
 	nextExpiry time.Duration
 	backlog    Backlog
-	getExpiry  func(Deadline) time.Duration
 
 	// As of the last Update.
 	account   *budget.Account
@@ -46,14 +45,7 @@ type entry[T Item] struct {
 }
 
 // NewQueue returns an empty Queue whose memory comes from pool.
-func NewQueue[T Item](pool *budget.Pool) *Queue[T] {
-	return &Queue[T]{account: pool.NewAccount(), getExpiry: Deadline.GetExpiry}
-}
-
-// NewSenderQueue is NewQueue for requests that wait to be forwarded. They expire after half of their timeout.
-func NewSenderQueue[T Item](pool *budget.Pool) *Queue[T] {
-	return &Queue[T]{account: pool.NewAccount(), getExpiry: Deadline.getSendExpiry}
-}
+func NewQueue[T Item](pool *budget.Pool) *Queue[T] { return &Queue[T]{account: pool.NewAccount()} }
 
 // Len returns the number of requests.
 func (q *Queue[T]) Len() int { return len(q.entries) }
@@ -85,27 +77,14 @@ func (q *Queue[T]) Pause(now time.Duration) {
 func (q *Queue[T]) Push(item T) *pb.Failure { return q.push(item, item.GetDeadline(), item.GetSize()) }
 
 func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
-	failure := q.CheckPush(deadline)
-	if failure == nil {
-		q.entries = append(q.entries, q.addEntry(item, deadline, size))
-	}
-	return failure
-}
-
-// Append is Push without CheckPush.
-func (q *Queue[T]) Append(item T) {
-	q.entries = append(q.entries, q.addEntry(item, item.GetDeadline(), item.GetSize()))
-}
-
-// CheckPush returns why a request with deadline is refused, and records that refusal, or returns nil.
-func (q *Queue[T]) CheckPush(deadline Deadline) *pb.Failure {
-	if q.threshold.refusesDeadline(deadline) {
+	if !deadline.HasCredit && q.threshold.refusesDeadline(deadline) {
 		q.backlog.recordRefusal()
 		return OverloadedFailure
 	}
 	if q.isFull {
 		return FullFailure
 	}
+	q.entries = append(q.entries, q.addEntry(item, deadline, size))
 	return nil
 }
 
@@ -121,7 +100,7 @@ func (q *Queue[T]) Requeue(items []T) {
 
 // addEntry counts an entry, which the caller must insert.
 func (q *Queue[T]) addEntry(item T, deadline Deadline, size int) entry[T] {
-	added := entry[T]{item, deadline.Arrival, q.getExpiry(deadline), size}
+	added := entry[T]{item, deadline.Arrival, deadline.GetExpiry(), size}
 	q.byteCount += added.size + RequestOverheadBytes
 	q.nextExpiry = min(q.nextExpiry, added.expiry)
 	return added
@@ -140,29 +119,7 @@ func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, siz
 			items, size = append(items, next.item), size+next.size
 		}
 	}
-	q.removeFirst(count, size+len(items)*RequestOverheadBytes)
-	return items, size, expired
-}
-
-// PopWhile is Pop up to the first request that has not expired and fails predicate.
-func (q *Queue[T]) PopWhile(predicate func(T) bool, now time.Duration) (items, expired []T) {
-	servedBytes := 0
-	for _, next := range q.entries {
-		if now > next.expiry {
-			expired = append(expired, next.item)
-		} else if predicate(next.item) {
-			items, servedBytes = append(items, next.item), servedBytes+next.size+RequestOverheadBytes
-		} else {
-			break
-		}
-		q.byteCount -= next.size + RequestOverheadBytes
-	}
-	q.removeFirst(len(items)+len(expired), servedBytes)
-	return items, expired
-}
-
-func (q *Queue[T]) removeFirst(count, servedBytes int) {
-	q.backlog.servedBytes += float64(servedBytes)
+	q.backlog.servedBytes += float64(size + len(items)*RequestOverheadBytes)
 	clear(q.entries[:count])
 	switch rest := q.entries[count:]; {
 	case len(rest) > 0 && len(rest) <= count:
@@ -176,11 +133,16 @@ func (q *Queue[T]) removeFirst(count, servedBytes int) {
 	default:
 		q.entries = q.entries[:0]
 	}
+	return items, size, expired
 }
 
 // RemoveWhile removes the oldest requests, expired or not, up to the first that fails predicate.
 func (q *Queue[T]) RemoveWhile(predicate func(T) bool) []T {
-	items, _ := q.PopWhile(predicate, math.MinInt64)
+	count := 0
+	for count < len(q.entries) && predicate(q.entries[count].item) {
+		count++
+	}
+	items, _, _ := q.Pop(count, math.MaxInt, math.MinInt64)
 	return items
 }
 

@@ -15,7 +15,7 @@ func TestOverloadOfLargeWritesNeitherRefusesNorDelaysSmallOnes(t *testing.T) {
 	creditBytes, largeCount := 0, 0
 	for now := time.Second; now < 11*time.Second; now += time.Millisecond {
 		queue.Update(0, 0, now)
-		deadline := Deadline{now, time.Second}
+		deadline := Deadline{Arrival: now, Timeout: time.Second}
 		require.Nil(t, queue.Push(testItem{Deadline: deadline, size: 10 << 10}))
 		queue.Push(testItem{Deadline: deadline, size: largeBytes})
 		for creditBytes += bytesPerMs; creditBytes > 0 && queue.Len() > 0; {

@@ -26,6 +26,7 @@ type origin struct {
 	isSystem bool
 	// forwarder is the node that forwarded the batch, or zero.
 	forwarder ids.NodeID
+	hasCredit bool
 }
 
 // call implements replica.Call.
@@ -73,7 +74,9 @@ func (c *call) detachFromBatch() *call {
 func (c *call) GetSize() int { return c.size }
 
 func (c *call) GetDeadline() admission.Deadline {
-	return admission.NewDeadline(c.arrival, c.remainingMs)
+	deadline := admission.NewDeadline(c.arrival, c.remainingMs)
+	deadline.HasCredit = c.hasCredit
+	return deadline
 }
 
 func (c *call) DeferUnlessRoom() bool {

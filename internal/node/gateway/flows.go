@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -30,7 +29,7 @@ type flow struct {
 	flowKey
 	window credit.Window
 	// queue holds the calls that wait for credit. It is nil until one has.
-	queue *admission.Queue[replica.Call]
+	queue *admission.SenderQueue[replica.Call]
 	// offeredCount is the number of new calls since the last forward.
 	offeredCount int
 }
@@ -52,10 +51,7 @@ type batch struct {
 	inFlightCost, offeredCount int
 }
 
-type refusal struct {
-	call    replica.Call
-	failure *pb.Failure
-}
+type refusal = admission.Refusal[replica.Call]
 
 func newFlowTable(pool *budget.Pool) flowTable {
 	return flowTable{pool: pool, flows: map[flowKey]*flow{}, initialPools: map[ids.NodeID]*credit.InitialPool{}}
@@ -81,10 +77,12 @@ func (t *flowTable) admitCalls(key flowKey, calls []replica.Call, now time.Durat
 		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
 		batches, calls = append(batches, next), calls[len(next.calls):]
 	}
-	if len(calls) > 0 {
-		refusals = t.enqueueCalls(f, calls, now)
+	if len(calls) == 0 {
+		return batches, nil
 	}
-	return batches, refusals
+	refusals = t.enqueueCalls(f, calls)
+	_, late := f.queue.PopWhile(func(replica.Call) bool { return false }, now)
+	return batches, append(refusals, late...)
 }
 
 // countForwardable returns how many of calls fit in one forward. The last may exceed freeCost.
@@ -114,43 +112,37 @@ func (b *batch) returnCredit(ended replica.Call) {
 	}
 }
 
-func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call, now time.Duration) (refusals []refusal) {
+func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call) (refusals []refusal) {
 	if f.queue == nil {
 		f.queue, t.queued = admission.NewSenderQueue[replica.Call](t.pool), append(t.queued, f)
 	}
-	f.queue.Update(now)
-	// These are older than the whole queue: they were sent back, or their forward was lost.
-	var returned []replica.Call
-	for _, element := range calls {
-		c := element.(*call)
-		if f.hasBacklog() && now-c.arrival > f.queue.GetDelay(now) {
-			returned = append(returned, c.detachFromBatch())
-		} else if failure := f.queue.CheckPush(c.GetDeadline()); failure != nil {
-			refusals = append(refusals, refusal{c, failure})
-		} else {
-			f.queue.Append(c.detachFromBatch())
+	if !f.queue.HasRoom() {
+		for _, c := range calls {
+			refusals = append(refusals, refusal{Item: c, Failure: admission.FullFailure})
 		}
+		return refusals
 	}
-	f.queue.Requeue(returned)
-	f.queue.Update(now)
-	return refusals
+	for index, c := range calls {
+		calls[index] = c.(*call).detachFromBatch()
+	}
+	f.queue.Push(calls)
+	return nil
 }
 
-// releaseCalls takes credit for as many of the queued calls as have it, and removes those that have expired.
-func (f *flow) releaseCalls(now time.Duration) (batches []batch, expired []replica.Call) {
+// releaseCalls takes credit for as many of the queued calls as have it, and removes those that have waited too long.
+func (f *flow) releaseCalls(now time.Duration) (batches []batch, refusals []refusal) {
 	var calls []replica.Call
 	freeCost := f.window.GetFreeCost()
-	calls, expired = f.queue.PopWhile(func(next replica.Call) bool {
+	calls, refusals = f.queue.PopWhile(func(next replica.Call) bool {
 		hasCredit := freeCost > 0
 		freeCost -= int(next.(*call).cost)
 		return hasCredit
 	}, now)
-	f.queue.Update(now)
 	for len(calls) > 0 {
 		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
 		batches, calls = append(batches, next), calls[len(next.calls):]
 	}
-	return batches, expired
+	return batches, refusals
 }
 
 // removeIdleFlows forgets the flows without calls, whose credit would grow stale.

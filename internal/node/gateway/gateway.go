@@ -13,7 +13,6 @@
 package gateway
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -162,7 +161,7 @@ func (g *Gateway) NotifyChange() {
 
 // Tick ends the forwards that got no reply, and updates the advice to clients. The caller runs it several times a second.
 func (g *Gateway) Tick() {
-	g.forwarder.refuseQueuedCalls(g.Runtime.Elapsed(), admission.ExpiredFailure)
+	g.forwarder.refuseLateCalls()
 	g.forwarder.expire()
 	g.forwarder.failUnreachableCalls()
 	g.searches.removeEnded(g.Runtime.Elapsed())
@@ -177,7 +176,7 @@ func (g *Gateway) NotifyPeerDown(node ids.NodeID) {
 // Close refuses the requests that wait, now and later.
 func (g *Gateway) Close() {
 	g.waiting.close()
-	g.forwarder.refuseQueuedCalls(math.MaxInt64, noLeader)
+	g.forwarder.returnQueuedCalls()
 	g.forwarder.abandon(func(*forward) bool { return true })
 }
 
@@ -204,7 +203,7 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 			local.CountWithheld(int(message.OfferedCount) - len(message.Requests))
 		}
 	}
-	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
+	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from, hasCredit: message.InFlightCost > 0}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.

@@ -25,9 +25,7 @@ func (f *forwarder) sendToLeader(node ids.NodeID, route *pb.Route, calls []repli
 		batches, refusals := f.flows.admitCalls(flowKey{node, route.Shard.ShardID(), class}, classCalls, now)
 		f.mu.Unlock()
 		unsent = append(unsent, f.sendBatches(node, route, batches)...)
-		for _, refused := range refusals {
-			f.gateway.refuseCalls(refused.failure, refused.call)
-		}
+		f.gateway.refuseCalls(refusals)
 	}
 	if len(unsent) > 0 { // Their credit is free again.
 		f.postRelease()
@@ -132,9 +130,9 @@ func (f *forwarder) releaseQueuedCalls() {
 // releaseFlow returns the calls that had credit and were certainly not sent.
 func (f *forwarder) releaseFlow(queued *flow, route *pb.Route, now time.Duration) []replica.Call {
 	f.mu.Lock()
-	batches, expired := queued.releaseCalls(now)
+	batches, refusals := queued.releaseCalls(now)
 	f.mu.Unlock()
-	f.gateway.refuseCalls(admission.ExpiredFailure, expired...)
+	f.gateway.refuseCalls(refusals)
 	return f.sendBatches(queued.node, route, batches)
 }
 
@@ -147,24 +145,34 @@ func (g *Gateway) findRouteLedBy(node ids.NodeID, shard ids.ShardID) *pb.Route {
 	return nil
 }
 
-// refuseQueuedCalls refuses the calls that wait for credit, and expire before cutoff.
-func (f *forwarder) refuseQueuedCalls(cutoff time.Duration, failure *pb.Failure) {
-	var expired []replica.Call
+// refuseLateCalls refuses the calls that have waited too long for credit.
+func (f *forwarder) refuseLateCalls() {
+	var refusals []refusal
 	now := f.gateway.Runtime.Elapsed()
 	f.mu.Lock()
 	for _, queued := range f.flows.queued {
-		expired = append(expired, queued.queue.RemoveExpired(cutoff)...)
-		queued.queue.Update(now)
+		refusals = append(refusals, queued.queue.RemoveLate(now)...)
 	}
 	f.flows.removeIdleFlows()
 	f.mu.Unlock()
-	f.gateway.refuseCalls(failure, expired...)
+	f.gateway.refuseCalls(refusals)
+}
+
+// returnQueuedCalls moves all calls that wait for credit to the wait queue.
+func (f *forwarder) returnQueuedCalls() {
+	var calls []replica.Call
+	f.mu.Lock()
+	for _, queued := range f.flows.queued {
+		calls = append(calls, queued.queue.RemoveAll()...)
+	}
+	f.mu.Unlock()
+	f.gateway.waiting.add(calls, false)
 }
 
 // refuseCalls ends calls for which their leader had no credit.
-func (g *Gateway) refuseCalls(failure *pb.Failure, calls ...replica.Call) {
-	g.Rejections.Add(int64(len(calls)))
-	for _, c := range calls {
-		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+func (g *Gateway) refuseCalls(refusals []refusal) {
+	for _, refused := range refusals {
+		g.Rejections.Add(1)
+		refused.Item.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: refused.Failure})
 	}
 }

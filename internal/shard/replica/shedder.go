@@ -40,7 +40,7 @@ func (r *Replica) shedWrites(calls []Call) []Call {
 		return calls
 	}
 	return slices.DeleteFunc(calls, func(call Call) bool {
-		if request := call.Request(); request.IsWrite() && !request.Kind().BypassesAdmission {
+		if request := call.Request(); request.IsWrite() && !call.GetDeadline().HasCredit && !request.Kind().BypassesAdmission {
 			if failure := r.ShedWrite(call.GetSize(), request.RemainingMs, false); failure != nil {
 				call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
 				return true
