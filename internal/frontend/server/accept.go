@@ -124,6 +124,7 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 	}
 	caller := &authenticatedConn{Conn: connection, connection: accepted, identity: identity}
 	if protocol == rpc.ProtocolGRPC {
+		caller.backlog.watchSocket(accepted.socket.(*eventloop.Socket))
 		return func() { handoff.offer(caller) }, nil
 	}
 	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) (rpc.Welcome, error) {

@@ -56,6 +56,7 @@ type authenticatedConn struct {
 	identity security.Identity
 	// The bytes since Read and Write last recorded progress. gRPC has one reader and one writer.
 	unreportedReadBytes, unreportedWrittenBytes int
+	backlog                                     socketBacklog
 }
 
 func (*authenticatedConn) AuthType() string { return "splitkv" }

@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -98,6 +99,7 @@ type Server struct {
 	// serveFrames takes ownership of a ProtocolKV connection.
 	serveFrames func(*rpc.Conn, *authenticatedConn)
 	connections *connectionSet
+	grpcYielder env.Yielder
 
 	// draining ends when Shutdown begins, and stopped when it waits no longer.
 	draining, stopped context.Context
@@ -124,6 +126,7 @@ func New(options Options) *Server {
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)
 	s.grpc = grpc.NewServer(append(rpc.ServerOptions(),
 		grpc.Creds(acceptedCredentials{}),
+		grpc.InTapHandle(s.refuseLateCall),
 		grpc.StreamInterceptor(s.admitStream),
 	)...)
 	pb.RegisterKVServer(s, &kvService{server: s})

@@ -30,6 +30,7 @@ func (*Socket) Yield()                               {}
 func (*Socket) TryTurn()                             {}
 func (*Socket) HasBacklog() bool                     { return false }
 func (*Socket) HasUnreadBytes() bool                 { return false }
+func (*Socket) CountUnreadBytes() int                { return 0 }
 func (*Socket) GetSendState() SendState              { return SendState{} }
 func (s *Socket) Abort() error                       { return s.Close() }
 func (*Socket) IsDrained() bool                      { return true }

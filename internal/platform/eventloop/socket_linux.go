@@ -145,10 +145,13 @@ func (s *Socket) readOnce(buffer []byte) (int, error) {
 func (s *Socket) IsDrained() bool { return !s.isReadable }
 
 // HasUnreadBytes reports whether the kernel holds received bytes. Any goroutine may call it.
-func (s *Socket) HasUnreadBytes() bool {
+func (s *Socket) HasUnreadBytes() bool { return s.CountUnreadBytes() > 0 }
+
+// CountUnreadBytes returns how many received bytes the kernel holds.
+func (s *Socket) CountUnreadBytes() int {
 	var count uint32
 	s.queryKernel(func(descriptor int) { count, _ = unix.IoctlGetUint32(descriptor, unix.SIOCINQ) })
-	return count > 0
+	return int(count)
 }
 
 // GetSendState returns the zero SendState for a closed socket. Any goroutine may call it.

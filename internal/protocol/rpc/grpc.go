@@ -16,13 +16,18 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 )
 
 // MaxMessageBytes bounds one gRPC message or one frame.
 const MaxMessageBytes = 32 << 20
+
+// ErrCallNotExecuted is the status of a unary KV call that a node has refused without reading its message.
+var ErrCallNotExecuted = status.Error(codes.ResourceExhausted, "node is overloaded; the call was not executed")
 
 // RequestWindowBytes is what a client may send on a call before the node asks for a message. It is the least that gRPC allows.
 const RequestWindowBytes = 64 << 10

@@ -20,7 +20,7 @@ func (read) GetSize() int                    { return 1 }
 func startRounds(minIndex ids.Index, calls ...read) (_ *Rounds[read], barrierResults *[]ids.Index) {
 	r, results := NewRounds[read](budget.NewPool(1<<20)), new([]ids.Index)
 	for position, call := range calls {
-		r.Waiting.Append(call)
+		r.Waiting.Push(call)
 		r.AddBarrier(func(index ids.Index) { *results = append(*results, index) })
 		r.StartRound(uint64(position+1), minIndex, time.Duration(position+1))
 	}
@@ -40,7 +40,7 @@ func TestReadWaitsForItsOwnRoundAndItsIndex(t *testing.T) {
 
 func TestFailedRoundsReturnEveryReadAndBarrier(t *testing.T) {
 	r, results := startRounds(0, "first", "second")
-	r.Waiting.Append("third")
+	r.Waiting.Push("third")
 	r.AddBarrier(func(index ids.Index) { *results = append(*results, index) })
 	require.False(t, r.IsRoundDue(false))
 	require.True(t, r.IsRoundDue(true))

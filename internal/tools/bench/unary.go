@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -35,7 +37,9 @@ func (c *unaryConnection) Submit(request *pb.Request, timeout time.Duration, don
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		response, err := c.call(ctx, request)
-		if err != nil {
+		if errors.Is(err, rpc.ErrCallNotExecuted) {
+			response = &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure}
+		} else if err != nil {
 			response = &pb.Response{
 				Outcome: pb.Outcome_OUTCOME_UNKNOWN,
 				Failure: &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: err.Error()},
