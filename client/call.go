@@ -96,7 +96,7 @@ func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*p
 // startCall returns nil if it refused the request.
 func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func(*pb.Response)) *call {
 	request.SetWriteID(nil)
-	if err := request.Validate(); err != nil {
+	if err := request.ValidateFromClient(); err != nil {
 		done(newRejection(ReasonInvalid, err.Error()))
 		return nil
 	}

@@ -11,10 +11,12 @@ import (
 
 // Result describes an applied write.
 type Result struct {
-	// Version is the new version of every record written.
+	// Version is the new version of every record written, or 0 if there is none.
 	Version uint64
-	// Counters holds the new value of each increment, in order.
+	// Counters holds the new value of each increment, in order. OpIncrement has an exception.
 	Counters []int64
+	// Records holds the record of each OpGet, in order, with Version 0 if it is absent.
+	Records []Record
 	// Replayed says that an earlier attempt with the same idempotency key applied
 	// the write. Nothing ran now, and the records may have changed or expired since.
 	Replayed bool
@@ -52,9 +54,9 @@ func (c *Client) SetTTL(ctx context.Context, key string, ttl time.Duration, opti
 }
 
 // Txn tests the conditions of all ops, then applies all their mutations in
-// order, or none. It takes up to 128 conditions and mutations, whose keys must
-// share a partition: the prefix through the first '#'. The only option that
-// applies to the whole transaction is WithIdempotencyKey.
+// order, or none. It takes up to 128 conditions and mutations, with any keys. It is
+// fastest if they share a partition: the prefix through the first '#'. The only
+// option that applies to the whole transaction is WithIdempotencyKey.
 func (c *Client) Txn(ctx context.Context, ops []Op, options ...Option) (Result, error) {
 	builder := txnBuilder{txn: &pb.TxnRequest{}}
 	builder.applyOptions(options)
@@ -65,7 +67,14 @@ func (c *Client) Txn(ctx context.Context, ops []Op, options ...Option) (Result, 
 		return Result{}, newInvalidError(builder.err)
 	}
 	response, err := c.execute(ctx, &pb.Request{Txn: builder.txn})
-	return Result{Version: response.Version, Counters: response.Counters, Replayed: response.Replayed}, err
+	if response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && builder.txn.IsReadOnly() {
+		return Result{}, convertOutcome(ctx, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: response.Failure})
+	}
+	result := Result{Version: response.Version, Counters: response.Counters, Replayed: response.Replayed}
+	for _, record := range response.Records {
+		result.Records = append(result.Records, convertRecord(record))
+	}
+	return result, err
 }
 
 // Op is one key's part of a transaction: a mutation, conditions, or both.
@@ -89,6 +98,11 @@ func OpDelete(key string, options ...Option) Op {
 }
 
 // OpIncrement is the transactional form of Client.Increment.
+//
+// In a transaction across partitions, an increment with WithMin or WithMax runs beside
+// other such increments of its key. The bounds hold, but the value that it returns then
+// counts theirs too, although they may yet fail, and the record gets a higher version than
+// Result.Version. For an exact and unique value, add an OpGet of the key.
 func OpIncrement(key string, delta int64, options ...Option) Op {
 	return Op{kind: pb.Mutation_KIND_INCREMENT, key: key, delta: delta, options: options}
 }
@@ -96,6 +110,12 @@ func OpIncrement(key string, delta int64, options ...Option) Op {
 // OpSetTTL is the transactional form of Client.SetTTL.
 func OpSetTTL(key string, ttl time.Duration, options ...Option) Op {
 	return Op{kind: pb.Mutation_KIND_SET_TTL, key: key, ttl: ttl, options: options}
+}
+
+// OpGet adds the key's record, as the earlier ops have left it, to Result.Records.
+// The keys and values that one transaction returns may take about 1 MiB.
+func OpGet(key string, conditions ...Option) Op {
+	return Op{kind: pb.Mutation_KIND_GET, key: key, options: conditions}
 }
 
 // OpCheck tests conditions on a key that the transaction does not write.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ func TestInvalidWriteIsRejectedWithoutBeingSent(t *testing.T) {
 		"has no mutation":      {OpCheck("a", IfAbsent())},
 		"key is empty":         {OpPut("", nil)},
 		"key is 4097 bytes":    {OpPut(strings.Repeat("k", 4097), nil)},
-		"spans partitions":     {OpPut("a#1", nil), OpDelete("b#1")},
+		"has 129 conditions":   slices.Repeat([]Op{OpGet("a"), OpDelete("b"), OpDelete("c")}, 43),
 		"it must be positive":  {OpPut("a", nil, WithTTL(0))},
 		"must not be negative": {OpSetTTL("a", -time.Second)},
 		"only to a put":        {OpDelete("a", WithTTL(time.Second))},

@@ -20,7 +20,7 @@ func newEtcdConnection(channel *grpc.ClientConn) bench.Connection {
 	return bench.NewUnaryConnection(channel, func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 		switch {
 		case request.Txn != nil:
-			return putIfVersion(ctx, stub, request.Txn.Mutations[0], request.Txn.Conditions[0].Version)
+			return putIfVersions(ctx, stub, request.Txn)
 		case request.Get != nil:
 			response, err := stub.Range(ctx, &etcdserverpb.RangeRequest{Key: request.Get.Keys[0]})
 			return &pb.Response{
@@ -53,28 +53,35 @@ func newPut(key, value []byte) *etcdserverpb.RequestOp {
 	}
 }
 
-func putIfVersion(ctx context.Context, stub etcdserverpb.KVClient, put *pb.Mutation, version uint64) (*pb.Response, error) {
-	response, err := stub.Txn(ctx, &etcdserverpb.TxnRequest{
-		Compare: []*etcdserverpb.Compare{{
-			Key: put.Key, Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
-			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: int64(version)},
-		}},
-		Success: []*etcdserverpb.RequestOp{newPut(put.Key, put.Value)},
-		Failure: []*etcdserverpb.RequestOp{
-			{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: put.Key}}},
-		},
-	})
-	switch {
-	case err != nil:
-		return nil, err
-	case response.Succeeded:
-		return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(response.Header.Revision)}, nil
-	default:
-		return &pb.Response{
-			Outcome: pb.Outcome_OUTCOME_CONFLICT,
-			Current: convertFirst(put.Key, response.Responses[0].GetResponseRange().Kvs),
-		}, nil
+// putIfVersions takes a transaction of puts, with conditions on versions or absence.
+func putIfVersions(ctx context.Context, stub etcdserverpb.KVClient, txn *pb.TxnRequest) (*pb.Response, error) {
+	request := &etcdserverpb.TxnRequest{}
+	for _, condition := range txn.Conditions {
+		request.Compare = append(request.Compare, &etcdserverpb.Compare{
+			Key: condition.Key, Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: int64(condition.Version)},
+		})
+		request.Failure = append(request.Failure, &etcdserverpb.RequestOp{
+			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: condition.Key}},
+		})
 	}
+	for _, put := range txn.Mutations {
+		request.Success = append(request.Success, newPut(put.Key, put.Value))
+	}
+	response, err := stub.Txn(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if response.Succeeded {
+		return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(response.Header.Revision)}, nil
+	}
+	conflict := &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT}
+	for index, condition := range txn.Conditions {
+		if conflict.Current = convertFirst(condition.Key, response.Responses[index].GetResponseRange().Kvs); conflict.Current.Version != condition.Version {
+			break
+		}
+	}
+	return conflict, nil
 }
 
 func scanPage(ctx context.Context, stub etcdserverpb.KVClient, scan *pb.ScanRequest) (*pb.Response, error) {

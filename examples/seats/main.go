@@ -18,15 +18,17 @@ import (
 	"github.com/finchline/splitkv/client"
 )
 
-const holdDuration = 10 * time.Minute
+const (
+	holdDuration = 10 * time.Minute
+	ticketLimit  = 4
+)
 
-// cart is one customer's seats in one section. A section is a partition, so its
-// seats change in one transaction, and sections can spread over many shards.
+// cart is one customer's seats. A key's partition ends with its '#', so each
+// section and each account is one, and they can spread over many shards.
 type cart struct {
-	store   *client.Client
-	id      string
-	section string // ends with '#'
-	seats   []string
+	store              *client.Client
+	event, id, account string
+	seats              []string // such as "sec101#r7s12"
 	// holdVersion identifies the latest hold. A real service stores it with the cart.
 	holdVersion uint64
 }
@@ -51,14 +53,21 @@ func (c *cart) extendHold(ctx context.Context) (client.Result, error) {
 	})
 }
 
-// buySeats replaces the hold with records that never expire. With the
-// idempotency key, a process that crashed or heard "unknown" can call it again,
-// and gets the first result rather than a conflict with its own purchase.
-// A conflict is replayed too, so each hold has a key of its own.
+// buySeats sells the held seats, creates the order, adds it to the account and counts it
+// against the ticket limit, all or none. With the idempotency key, a process that crashed or heard
+// "unknown" can call it again, and gets the first result rather than a conflict with its own
+// purchase. A conflict is replayed too, so each hold has a key of its own.
 func (c *cart) buySeats(ctx context.Context) (client.Result, error) {
-	return c.updateSeats(ctx, func(key string) client.Op {
-		return client.OpPut(key, []byte("sold to "+c.id), client.IfValue(c.getHoldValue()))
-	}, client.WithIdempotencyKey(fmt.Sprintf("buy/%s/%d", c.id, c.holdVersion)))
+	account := c.event + "account/" + c.account + "#"
+	ops := append(
+		c.buildSeatOps(func(key string) client.Op {
+			return client.OpPut(key, []byte("sold to "+c.id), client.IfValue(c.getHoldValue()))
+		}),
+		client.OpPut(c.event+"order/"+c.id, []byte(strings.Join(c.seats, " ")), client.IfAbsent()),
+		client.OpPut(account+"order/"+c.id, []byte("paid")),
+		client.OpIncrement(account+"tickets", int64(len(c.seats)), client.WithMax(ticketLimit)),
+	)
+	return c.store.Txn(ctx, ops, client.WithIdempotencyKey(fmt.Sprintf("buy/%s/%d", c.id, c.holdVersion)))
 }
 
 // releaseSeats cannot free a seat that another cart has held since.
@@ -68,14 +77,15 @@ func (c *cart) releaseSeats(ctx context.Context) (client.Result, error) {
 	})
 }
 
-func (c *cart) updateSeats(
-	ctx context.Context, buildOp func(key string) client.Op, options ...client.Option,
-) (client.Result, error) {
-	var ops []client.Op
+func (c *cart) updateSeats(ctx context.Context, buildOp func(key string) client.Op) (client.Result, error) {
+	return c.store.Txn(ctx, c.buildSeatOps(buildOp))
+}
+
+func (c *cart) buildSeatOps(buildOp func(key string) client.Op) (ops []client.Op) {
 	for _, seat := range c.seats {
-		ops = append(ops, buildOp(c.section+seat))
+		ops = append(ops, buildOp(c.event+"seat/"+seat))
 	}
-	return c.store.Txn(ctx, ops, options...)
+	return ops
 }
 
 func sellTickets(ctx context.Context, endpoints []string) error {
@@ -85,10 +95,14 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 	}
 	defer store.Close()
 
-	section := "seat/" + rand.Text()[:8] + "/sec101#" // a new event for each run
-	first := &cart{store: store, id: "cart-1", section: section, seats: []string{"r7s12", "r7s13"}}
-	second := &cart{store: store, id: "cart-2", section: section, seats: []string{"r7s13", "r7s14"}}
-	third := &cart{store: store, id: "cart-3", section: section, seats: []string{"r7s14"}}
+	event := "event/" + rand.Text()[:8] + "/" // a new one for each run
+	newCart := func(id, account string, seats ...string) *cart {
+		return &cart{store: store, event: event, id: id, account: account, seats: seats}
+	}
+	first := newCart("cart-1", "7", "sec101#r7s12", "sec101#r7s13", "sec200#r1s1")
+	second := newCart("cart-2", "8", "sec101#r7s13", "sec101#r7s14")
+	third := newCart("cart-3", "9", "sec101#r7s14")
+	fourth := newCart("cart-4", "7", "sec200#r1s2", "sec200#r1s3")
 	for _, step := range []struct {
 		name string
 		run  func(context.Context) (client.Result, error)
@@ -103,13 +117,15 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 		{"cart-3 buys without a hold", third.buySeats},
 		{"cart-3 holds again", third.holdSeats},
 		{"cart-3 buys", third.buySeats},
+		{"cart-4 holds", fourth.holdSeats},
+		{"cart-4 buys past the ticket limit", fourth.buySeats},
 	} {
 		result, err := step.run(ctx)
 		conflict, isConflict := errors.AsType[*client.ConflictError](err)
 		switch {
 		case isConflict:
 			fmt.Printf("%s: conflict, %s is %s\n",
-				step.name, strings.TrimPrefix(conflict.Current.Key, section), cmp.Or(string(conflict.Current.Value), "free"))
+				step.name, strings.TrimPrefix(conflict.Current.Key, event), cmp.Or(string(conflict.Current.Value), "free"))
 		case err != nil:
 			return fmt.Errorf("%s: %w", step.name, err)
 		case result.Replayed:
@@ -119,11 +135,11 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 		}
 	}
 
-	for record, err := range store.Scan(ctx, section, client.PrefixEnd(section)) {
+	for record, err := range store.Scan(ctx, event, client.PrefixEnd(event)) {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s is %s\n", strings.TrimPrefix(record.Key, section), record.Value)
+		fmt.Printf("%s is %s\n", strings.TrimPrefix(record.Key, event), record.Value)
 	}
 	return nil
 }

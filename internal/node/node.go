@@ -193,7 +193,7 @@ func (n *Node) Identity() (clusterID string, id ids.NodeID) {
 // ownership of the requests, but not of the slice.
 func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
 	if n.options.checkMachine() {
-		n.gateway.Execute(n.startTransactions(requests, responder), responder)
+		n.gateway.Execute(n.gateway.Transactions.Coordinator.TakeRequests(requests, responder), responder)
 	}
 }
 

@@ -1,11 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/node/transactions"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/txntable"
@@ -24,6 +25,7 @@ type TxnStats struct {
 func (n *Node) newTransactionService() *transactions.Service {
 	return transactions.New(transactions.Options{
 		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
+		CheckEnabled: n.checkTransactionsEnabled,
 		FindTable: func(key []byte) *txntable.Applied {
 			if local := n.replicas.get(n.routes.Lookup(key).GetShard().ShardID()); local != nil && isServingLeader(local.View()) {
 				return local.GetTxnTable()
@@ -35,9 +37,16 @@ func (n *Node) newTransactionService() *transactions.Service {
 
 func isServingLeader(view *replica.View) bool { return view.IsLeader && !view.IsFrozen }
 
-// startTransactions returns the requests that need no coordinator.
-func (n *Node) startTransactions(requests []*pb.Request, responder gateway.Responder) []*pb.Request {
-	return n.gateway.Transactions.Coordinator.TakeRequests(requests, responder, n.directory.GetClusterVersion().Allows(ids.FeatureTransactions))
+func (n *Node) checkTransactionsEnabled() *pb.Failure {
+	if n.directory.GetClusterVersion().Allows(ids.FeatureTransactions) {
+		return nil
+	}
+	failure := &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: fmt.Sprintf(
+		"transaction spans partitions or has a get, which needs cluster version %d; finish the upgrade of all nodes", ids.FeatureTransactions)}
+	if n.GetDiskVersion().Allows(ids.FeatureTransactions) { // The version is about to rise, or this node has yet to learn that it has.
+		failure.Reason, failure.RetryDelayMs = pb.Failure_REASON_UNAVAILABLE, admission.RetryDelayMs
+	}
+	return failure
 }
 
 func (n *Node) visitLedTxnTables(visit func(*txntable.Table)) {

@@ -94,6 +94,13 @@ func TestDataCommands(t *testing.T) {
 		require.Equal(t, []any{2.0}, decodeObject(t, run(t, "txn", hold, "-o", "json").RequireSuccess(t))["counters"])
 		run(t, "txn", hold).RequireFailure(t, exitConflict, `"t#seat"`)
 		require.Equal(t, "2\n", run(t, "get", "t#held").RequireSuccess(t))
+
+		buy := writeFile(t, `[{"op": "put", "key": "order", "value": "o1"}, {"op": "put", "key": "t#seat", "value": "sold", "if_value": "cart"},
+			{"op": "get", "key": "t#seat"}]`)
+		bought := decodeObject(t, run(t, "txn", buy, "-o", "json").RequireSuccess(t))
+		require.Equal(t, []any{map[string]any{"key": "t#seat", "value": "sold", "version": bought["version"]}}, bought["records"])
+		read := writeFile(t, `[{"op": "get", "key": "order"}, {"op": "get", "key": "t#closed"}]`)
+		require.Equal(t, "\"order\" \"o1\"\n\"t#closed\" absent\n", run(t, "txn", read).RequireSuccess(t))
 	})
 
 	t.Run("bad input", func(t *testing.T) {
@@ -104,8 +111,8 @@ func TestDataCommands(t *testing.T) {
 			"must be positive":          {"put", "bad", "v", "--ttl", "0s"},
 			"is not base64":             {"get", "--base64", "*"},
 			"expected a 64-bit integer": {"incr", "bad", "1.5"},
-			"spans partitions": {
-				"txn", writeFile(t, `[{"op": "put", "key": "bad", "value": ""}, {"op": "delete", "key": "b#"}]`),
+			"only to a put or an increment": {
+				"txn", writeFile(t, `[{"op": "put", "key": "bad", "value": ""}, {"op": "get", "key": "b#", "ttl": "1s"}]`),
 			},
 			`operation 1: unknown field`: {"txn", writeFile(t, `[{"op": "put", "key": "bad", "value": "", "if_abset": true}]`)},
 		} {

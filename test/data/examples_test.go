@@ -28,18 +28,29 @@ func TestGoExample(t *testing.T) {
 	output, err := runProgram(t, "go", "run", "./examples/seats", "-endpoints", startCluster(t, 3).Endpoints()[1])
 	require.NoError(t, err, output)
 	require.Equal(t, `cart-1 holds: applied
-cart-2 holds: conflict, r7s13 is held by cart-1
+cart-2 holds: conflict, seat/sec101#r7s13 is held by cart-1
 cart-3 holds: applied
 cart-1 extends: applied
 cart-1 buys: applied
 cart-1 buys again: applied earlier
 cart-3 releases: applied
-cart-3 buys without a hold: conflict, r7s14 is free
+cart-3 buys without a hold: conflict, seat/sec101#r7s14 is free
 cart-3 holds again: applied
 cart-3 buys: applied
-r7s12 is sold to cart-1
-r7s13 is sold to cart-1
-r7s14 is sold to cart-3
+cart-4 holds: applied
+cart-4 buys past the ticket limit: conflict, account/7#tickets is 3
+account/7#order/cart-1 is paid
+account/7#tickets is 3
+account/9#order/cart-3 is paid
+account/9#tickets is 1
+order/cart-1 is sec101#r7s12 sec101#r7s13 sec200#r1s1
+order/cart-3 is sec101#r7s14
+seat/sec101#r7s12 is sold to cart-1
+seat/sec101#r7s13 is sold to cart-1
+seat/sec101#r7s14 is sold to cart-3
+seat/sec200#r1s1 is sold to cart-1
+seat/sec200#r1s2 is held by cart-4
+seat/sec200#r1s3 is held by cart-4
 `, output)
 }
 
@@ -74,6 +85,7 @@ func TestGrpcurlUsesAnyNode(t *testing.T) {
 		{"Increment", `{"key": "eg==", "delta": 7, "idempotency_key": "MQ=="}`, `"7"`},
 		{"Increment", `{"key": "eg==", "delta": 7, "idempotency_key": "MQ=="}`, `"7"`},
 		{"BatchGet", `{"keys": ["eg==", "YQ=="]}`, `(?s)"Nw==".*"MQ=="`},
+		{"Txn", `{"mutations": [{"kind": "KIND_DELETE", "key": "eg=="}, {"kind": "KIND_GET", "key": "YQ=="}]}`, `(?s)OUTCOME_APPLIED.*"MQ=="`},
 		{"Scan", `{}`, `"key": "YQ=="`},
 		{"Delete", `{"key": "YQ=="}`, `OUTCOME_APPLIED`},
 		{"Get", `{"key": "YQ=="}`, `^\{\s*\}`},
@@ -82,7 +94,7 @@ func TestGrpcurlUsesAnyNode(t *testing.T) {
 		require.NoError(t, err, output)
 		require.Regexp(t, step.expected, output, "%s %s", step.method, step.request)
 	}
-	output, err := call("Txn", `{"mutations": [{"kind": "KIND_DELETE", "key": "YQ=="}, {"kind": "KIND_DELETE", "key": "eg=="}]}`)
+	output, err := call("Txn", `{"mutations": [{"kind": "KIND_DELETE", "key": "YQ=="}, {"kind": "KIND_DELETE"}]}`)
 	require.Error(t, err)
-	require.Regexp(t, `(?s)InvalidArgument.*spans partitions`, output)
+	require.Regexp(t, `(?s)InvalidArgument.*key is empty`, output)
 }

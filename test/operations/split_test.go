@@ -114,9 +114,6 @@ func TestBadInputChangesNothing(t *testing.T) {
 		{exitUsage, "4096", []string{"put", "seat/" + strings.Repeat("k", 4096), "v"}},
 		{exitUsage, "1048576", []string{"put", "seat/x", "--value-file", writeFile(strings.Repeat("v", 1<<20+1))}},
 		{exitUsage, "128", []string{"txn", writeFile("[" + strings.Repeat(operation+",", 128) + operation + "]")}},
-		{exitUsage, "spans partitions", []string{
-			"txn", writeFile("[" + operation + `, {"op": "put", "key": "seat/y#1", "value": "v"}]`),
-		}},
 		{exitUsage, `"z"`, []string{"shard", "split", firstShard, "--at", "z"}},
 		{exitUsage, `"t"`, []string{"shard", "split", "3", "--at", "t"}},
 		{exitUsage, "partition", []string{"shard", "split", firstShard, "--at", "seat/e42/sec001#07"}},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // The home is in a shard of its own. A split at splitKey separates the two participants.
@@ -29,11 +30,11 @@ func newTxnScenario(s *scenario) txnScenario {
 }
 
 func runTxnScenario(t *testing.T, script func(txnScenario)) {
-	runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withTransactions, withHomeShard, withUniformDisks)
+	runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withHomeShard, withUniformDisks)
 }
 
 func runTxnScenarios[V any](t *testing.T, variants map[string]V, script func(txnScenario, V)) {
-	runScenarios(t, variants, func(s *scenario, variant V) { script(newTxnScenario(s), variant) }, withTransactions, withHomeShard, withUniformDisks)
+	runScenarios(t, variants, func(s *scenario, variant V) { script(newTxnScenario(s), variant) }, withHomeShard, withUniformDisks)
 }
 
 func (s txnScenario) gatherLeaders(m *Machine) {
@@ -45,7 +46,6 @@ func (s txnScenario) gatherLeaders(m *Machine) {
 
 func (s txnScenario) addNode() *Machine {
 	added := s.AddMachine()
-	added.MaxClusterVersion = s.leader.MaxClusterVersion
 	added.Start()
 	s.WaitUntil("the node has joined", added.IsRunning)
 	return added
@@ -314,4 +314,17 @@ func TestNodeRefusesStepFromClient(t *testing.T) {
 			s.Contains(fmt.Sprint(s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, s.sendTxn(s.leader, request))), "only nodes may send")
 		}
 	})
+}
+
+func TestTransactionWaitsForEndOfUpgrade(t *testing.T) {
+	runScenario(t, func(base *scenario) {
+		s := txnScenario{base}
+		s.other.InstallRelease(ids.MaxClusterVersion)
+		s.WaitUntil("the node has restarted", s.other.IsRunning)
+		s.Contains(s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, s.sendTxn(s.other, newFullCheckout())).Failure.Message, "needs cluster version 3")
+		s.scheduleUpgrades(time.Second)
+		s.SetAutomation(true)
+		s.RunFor(20 * time.Second)
+		s.executeTxn(newFullCheckout())
+	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion2 })
 }

@@ -13,10 +13,6 @@ import (
 // minTxnCount transactions that write several partitions must apply in each run.
 const minTxnCount = 50
 
-func withTransactions(o *Options) {
-	o.InitialVersion = max(ids.MaxClusterVersion, ids.ClusterVersion(ids.FeatureTransactions))
-}
-
 func (h *TxnHistory) countSpanning() (count int) {
 	for _, operation := range h.operations {
 		if operation.IsApplied() && len(operation.markerKeys) > 1 {
@@ -31,7 +27,7 @@ func TestTransactionsUnderRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
-			withTransactions(&options)
+			options.InitialVersion = ids.MaxClusterVersion
 			c := NewCluster(t, options)
 			c.StartTxnWorkload()
 			injectRandomFaults(c)

@@ -192,7 +192,9 @@ const (
 	Mutation_KIND_DELETE      Mutation_Kind = 2
 	// Adds delta to a decimal value; an absent key counts as 0. A result out
 	// of bounds, or a value that is no 64-bit integer, is a conflict. The
-	// record keeps its expiry unless ttl_ms is set.
+	// record keeps its expiry unless ttl_ms is set. In a transaction across partitions,
+	// one with a bound that is alone on its key runs beside others like it, and
+	// returns a value that counts them too, although they may yet fail.
 	Mutation_KIND_INCREMENT Mutation_Kind = 3
 	// Replaces the TTL and keeps the value. An absent key is a conflict.
 	Mutation_KIND_SET_TTL Mutation_Kind = 4
@@ -1488,13 +1490,13 @@ func (x *IncrementRequest) GetWriteId() *WriteID {
 }
 
 // TxnRequest tests all conditions, then applies all mutations in order, or
-// none. It holds at most 128 of both together, all in one partition.
+// none. It holds at most 128 of both together, in any partitions.
 type TxnRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Conditions []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Mutations  []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// For 10 minutes, the same request with the same key in the same partition
-	// returns the first result and is not run again.
+	// For 10 minutes, the same request with the same key returns the first result
+	// and is not run again. The key's scope is the partition of the first mutation.
 	IdempotencyKey []byte   `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	WriteId        *WriteID `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// Only between nodes.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -38,6 +39,11 @@ func (r *TxnRequest) NeedsCoordinator() bool {
 		}
 	}
 	return false
+}
+
+// IsReadOnly reports whether the transaction, which may be nil, stores nothing, so that it may run any number of times.
+func (r *TxnRequest) IsReadOnly() bool {
+	return r != nil && len(r.IdempotencyKey) == 0 && !slices.ContainsFunc(r.Mutations, func(m *Mutation) bool { return m.Kind != Mutation_KIND_GET })
 }
 
 // ComputeFingerprint returns the digest that ties an idempotency key to the transaction's operations.

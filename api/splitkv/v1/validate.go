@@ -40,7 +40,7 @@ const (
 )
 
 // Validate returns the first rule or limit that the request breaks. The answer
-// does not depend on how keys are sharded. A transaction that NeedsCoordinator is invalid.
+// does not depend on how keys are sharded. No shard takes a transaction that NeedsCoordinator.
 func (r *Request) Validate() error {
 	if err := r.validateEnvelope(); err != nil {
 		return err
@@ -48,8 +48,11 @@ func (r *Request) Validate() error {
 	return r.Kind().validate(r)
 }
 
-// ValidateCoordinated is Validate for a request whose transaction NeedsCoordinator.
-func (r *Request) ValidateCoordinated() error {
+// ValidateFromClient is Validate, but accepts a transaction that NeedsCoordinator.
+func (r *Request) ValidateFromClient() error {
+	if r.Kind() != KindTxn {
+		return r.Validate()
+	}
 	return cmp.Or(r.validateEnvelope(), r.Txn.validate(true))
 }
 

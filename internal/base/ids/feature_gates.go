@@ -25,7 +25,7 @@ const (
 // The gates of this release. DevelopmentClusterVersion closes a gate, and ClusterVersion3 opens it.
 const (
 	// FeatureTransactions allows transactions across partitions.
-	FeatureTransactions = Feature(DevelopmentClusterVersion)
+	FeatureTransactions = Feature(ClusterVersion3)
 
 	// FeatureWatch allows watches, and the logged expiries that they need.
 	FeatureWatch = Feature(DevelopmentClusterVersion)

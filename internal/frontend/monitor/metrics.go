@@ -41,6 +41,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	collectRequests(out, stats)
 	collectReplicas(out, stats, started.GetLoad(), len(started.ListUnavailable()))
 	collectStorage(out, stats)
+	collectTransactions(out, started.GetTxnStats())
 	out.emitGauge("backup_capture_bytes", "Size of the files kept for running or interrupted backups; live stores may share them.",
 		float64(started.Captures().GetByteCount()))
 	for _, status := range stats.Leaders {

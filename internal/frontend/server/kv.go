@@ -101,7 +101,7 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 	}
 	return &pb.WriteResponse{
 		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters,
-		Current: response.Current, Failure: response.Failure, Replayed: response.Replayed,
+		Current: response.Current, Failure: response.Failure, Replayed: response.Replayed, Records: response.Records,
 	}, nil
 }
 

@@ -135,7 +135,7 @@ func (w *window) updateCharge() {
 // newOverflowResponse replaces a response for which there is no room.
 func newOverflowResponse(response *pb.Response) queuedResponse {
 	replacement := &pb.Response{Id: response.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.UnreadFailure}
-	if len(response.Records) == 0 && response.Outcome != pb.Outcome_OUTCOME_CONFLICT {
+	if isRead := len(response.Records) > 0 && response.Version == 0; !isRead && response.Outcome != pb.Outcome_OUTCOME_CONFLICT {
 		// Only a read or a conflict is certain to have changed no record.
 		replacement.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 	}

@@ -53,6 +53,8 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	// A write cannot wait for room as a read does. A conflict has changed no record, so it can be refused instead.
 	if response.Outcome == pb.Outcome_OUTCOME_CONFLICT && response.Current.SizeVT() > maxBackloggedRecordBytes && !c.HasRoom(0, 0) {
 		response = &pb.Response{Id: response.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.UnreadFailure}
+	} else if response.Version != 0 && pb.CountRecordBytes(response.Records) > maxBackloggedRecordBytes && !c.HasRoom(0, 0) {
+		response = &pb.Response{Id: response.Id, Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: admission.UnreadFailure} // a transaction's gets
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -152,7 +152,7 @@ func (a *attempt) checkHome(interval time.Duration) {
 func (a *attempt) sendCommit(phase *pb.TxnPhase, receive func(*pb.Response)) {
 	phase.Kind = pb.TxnPhase_KIND_COMMIT
 	commit := a.newPhase(homeIndex, phase)
-	if !a.isReadOnly() {
+	if !a.txn.IsReadOnly() {
 		commit.WriteId, commit.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
 	}
 	if len(commit.IdempotencyKey) > 0 {
@@ -233,7 +233,7 @@ func (a *attempt) setAnswer(response *pb.Response) {
 	if a.answer = response; response == nil || a.reservationCount > 0 {
 		return
 	}
-	if a.answer = nil; response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && a.isReadOnly() {
+	if a.answer = nil; response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && a.txn.IsReadOnly() {
 		response.Outcome = pb.Outcome_OUTCOME_REJECTED
 	}
 	a.respond(response)

@@ -28,11 +28,8 @@ type transaction struct {
 }
 
 // TakeRequests returns those of a client's requests that go straight to their shards, and answers the others.
-// Unless isEnabled, that includes the transactions across partitions, which fail validation there.
-func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder, isEnabled bool) []*pb.Request {
-	isTaken := func(request *pb.Request) bool {
-		return request.IsTxnStep() || isEnabled && request.Txn.NeedsCoordinator()
-	}
+func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder) []*pb.Request {
+	isTaken := func(request *pb.Request) bool { return request.IsTxnStep() || request.Txn.NeedsCoordinator() }
 	firstIndex := slices.IndexFunc(requests, isTaken)
 	if firstIndex < 0 {
 		return requests
@@ -52,8 +49,11 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 	if request.IsTxnStep() {
 		return stepFromClient
 	}
-	if err := request.ValidateCoordinated(); err != nil {
+	if err := request.ValidateFromClient(); err != nil {
 		return &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
+	}
+	if failure := c.sender.CheckEnabled(); failure != nil {
+		return failure
 	}
 	t := &transaction{
 		plan: newPlan(request.Txn), generation: request.Generation, priority: c.sender.GetClusterTime(),
@@ -67,6 +67,9 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 	t.respond = func(response *pb.Response) {
 		c.account.Add(-byteCount)
 		response.Id, response.TxnState, response.ConflictIndex = request.Id, 0, 0
+		if !t.hasWrite() {
+			response.Version = 0
+		}
 		responder.Respond(response)
 	}
 	c.sender.queue.Post(func() { startAttempt(c.sender, t) })

@@ -53,9 +53,8 @@ func (p *plan) addOperation(key []byte) *part {
 	return &p.parts[index]
 }
 
-// isReadOnly reports whether the transaction stores nothing, so that it may run any number of times.
-func (p *plan) isReadOnly() bool {
-	return len(p.txn.IdempotencyKey) == 0 && !slices.ContainsFunc(p.parts, func(other part) bool { return other.hasWrite })
+func (p *plan) hasWrite() bool {
+	return slices.ContainsFunc(p.parts, func(other part) bool { return other.hasWrite })
 }
 
 func (p *plan) newPhase(partIndex int, phase *pb.TxnPhase) *pb.TxnRequest {

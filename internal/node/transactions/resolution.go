@@ -46,7 +46,7 @@ func (s *sender) releaseLocks(attempt *pb.TxnAttempt, participant *pb.TxnPartici
 
 // resolveHolder releases one intent without its coordinator.
 func (s *sender) resolveHolder(holder *pb.LockHolder, done func(*pb.Response)) {
-	s.counters.Recoveries.Add(1)
+	s.counters.ForcedResolutions.Add(1)
 	s.decideAttempt(holder.Attempt, func(decided *pb.Response) {
 		if isApplied(decided) {
 			s.releaseLocks(holder.Attempt, holder.Participant, decided.Version, done)

@@ -37,6 +37,8 @@ type Options struct {
 	Execute func([]*pb.Request, Responder)
 	// GetClusterTime affects only how soon locks and decisions are removed, and who goes first.
 	GetClusterTime func() ids.Timestamp
+	// CheckEnabled returns nil if the cluster's version allows transactions across partitions.
+	CheckEnabled func() *pb.Failure
 	// FindTable returns the table of the shard that owns key, or nil unless the node leads it.
 	FindTable func(key []byte) *txntable.Applied
 }
@@ -47,8 +49,8 @@ type Counters struct {
 	Commits, Restarts atomic.Int64
 	// LockWaits counts the requests that waited for a lock.
 	LockWaits atomic.Int64
-	// Recoveries counts the intents and decisions that this node finished for their coordinators.
-	Recoveries atomic.Int64
+	// ForcedResolutions counts the intents that this node resolved without their coordinators.
+	ForcedResolutions atomic.Int64
 }
 
 // Service is a node's part in transactions. All its parts are safe for concurrent use.

@@ -44,6 +44,7 @@ func newTestNode(t require.TestingT) *testNode {
 	}
 	n.service = New(Options{
 		Runtime: n.scheduler.NewProcess("node"), Queues: budget.NewPool(64 << 20), Execute: n.executeRequests,
+		CheckEnabled:   func() *pb.Failure { return nil },
 		GetClusterTime: n.scheduler.Now, FindTable: func([]byte) *txntable.Applied { return n.table },
 	})
 	return n
@@ -71,7 +72,7 @@ func (n *testNode) executeRequests(requests []*pb.Request, responder Responder) 
 // runTxn also requires that the transaction leaves no lock, decision or charge behind.
 func (n *testNode) runTxn(txn *pb.TxnRequest) (response *pb.Response) {
 	responder := responderFunc(func(answer *pb.Response) { response = answer })
-	n.executeRequests(n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn}}, responder, true), responder)
+	n.executeRequests(n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn}}, responder), responder)
 	n.scheduler.RunFor(100 * time.Millisecond)
 	require.Zero(n.t, n.table.GetTable().GetStats())
 	require.Zero(n.t, n.service.Coordinator.account.GetUsedBytes())

@@ -96,6 +96,9 @@ func (e *Evaluator) getRetryPoolShare() float64 {
 
 // getMaxResultBytes bounds the memory of the write's result in a table that has no room for large values.
 func (w *Write) getMaxResultBytes() int {
+	if w.phase != nil {
+		return maxIdempotencyRowBytes
+	}
 	if w.request == nil && len(w.operands) == 0 {
 		return storedResultBytes
 	}

@@ -19,7 +19,7 @@ import (
 type defects struct {
 	dropsWrites, dropsOrders, repeatsWrites, repeatsIncrements, readsStale bool
 	ignoresHolds, appliesRefused, repeatsVersions, corruptsValues          bool
-	dropsPreloadedRows                                                     bool
+	dropsPreloadedRows, dropsLastMutations                                 bool
 	// expiryError shifts the end of every TTL.
 	expiryError time.Duration
 }
@@ -85,7 +85,7 @@ func (s *memoryStore) Submit(request *pb.Request, timeout time.Duration, done fu
 func (s *memoryStore) isTriggered(defect bool) bool { return defect && s.random.IntN(100) == 0 }
 
 func (s *memoryStore) executeRequest(request *pb.Request) *pb.Response {
-	if err := request.Validate(); err != nil {
+	if err := request.ValidateFromClient(); err != nil {
 		panic(err)
 	}
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
@@ -165,7 +165,7 @@ func (s *memoryStore) executeTxn(txn *pb.TxnRequest) *pb.Response {
 			record.Value, response.Counters = strconv.AppendInt(nil, count+1, 10), []int64{count + 1}
 		}
 		switch s.previous[string(mutation.Key)] = current; {
-		case isDropped:
+		case isDropped, mutation == txn.Mutations[len(txn.Mutations)-1] && s.isTriggered(s.dropsLastMutations):
 		case mutation.Kind == pb.Mutation_KIND_DELETE:
 			s.records.Delete(record)
 		default:

@@ -64,6 +64,7 @@ func TestCheckerFindsEachDefect(t *testing.T) {
 		"dropped preloaded row": {defects{dropsPreloadedRows: true}, checker.LostWrite},
 		"repeated write":        {defects{repeatsWrites: true}, checker.RepeatedWrite},
 		"repeated increment":    {defects{repeatsIncrements: true}, checker.RepeatedWrite},
+		"partial checkout":      {defects{dropsLastMutations: true}, checker.PartialCheckout},
 		"stale read":            {defects{readsStale: true}, checker.StaleRead},
 		"double-held seat":      {defects{ignoresHolds: true}, checker.DoubleHold},
 		"refused write applied": {defects{appliesRefused: true}, checker.PhantomWrite},
@@ -78,6 +79,8 @@ func TestCheckerFindsEachDefect(t *testing.T) {
 			options.Rate = 5000
 			if test.defects.ignoresHolds {
 				options.Mix = "failed-holds"
+			} else if test.defects.dropsLastMutations {
+				options.Mix = "checkout"
 			}
 			result := runInFakeTime(t, options, newMemoryStore(test.defects).getTarget())
 			require.Contains(t, result.ViolationCounts, test.expected)

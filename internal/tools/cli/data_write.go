@@ -20,12 +20,13 @@ const maxTxnFileBytes = 8 * pb.MaxRequestBytes
 
 // writeOutput is the JSON result of every write command.
 type writeOutput struct {
-	Outcome  string             `json:"outcome"`
-	Version  uint64             `json:"version,omitzero"`
-	Counters []int64            `json:"counters,omitzero"`
-	Current  *recordjson.Record `json:"current,omitzero"`
-	Replayed bool               `json:"replayed,omitzero"`
-	Error    string             `json:"error,omitzero"`
+	Outcome  string              `json:"outcome"`
+	Version  uint64              `json:"version,omitzero"`
+	Counters []int64             `json:"counters,omitzero"`
+	Records  []recordjson.Record `json:"records,omitzero"`
+	Current  *recordjson.Record  `json:"current,omitzero"`
+	Replayed bool                `json:"replayed,omitzero"`
+	Error    string              `json:"error,omitzero"`
 }
 
 // setWriteAction makes command run the transaction that buildOps returns.
@@ -54,6 +55,9 @@ func (o *globalOptions) setWriteAction(command *cobra.Command, buildOps func(arg
 // text, where the error says the rest.
 func (o *globalOptions) printWrite(command *cobra.Command, result client.Result, err error) error {
 	output := writeOutput{Outcome: "applied", Version: result.Version, Counters: result.Counters, Replayed: result.Replayed}
+	for _, record := range result.Records {
+		output.Records = append(output.Records, recordjson.NewRecord(record))
+	}
 	if err != nil {
 		outcome, _ := classifyOutcome(err)
 		if outcome == "" || o.output == outputText {
@@ -68,11 +72,18 @@ func (o *globalOptions) printWrite(command *cobra.Command, result client.Result,
 		fmt.Fprintln(command.ErrOrStderr(), "This result is replayed from the first use of the idempotency key; nothing was written now.")
 	}
 	return o.printResult(command, output, func(text io.Writer) {
-		if command.Name() != "incr" {
+		if command.Name() != "incr" && result.Version != 0 {
 			fmt.Fprintf(text, "applied at version %d\n", result.Version)
 		}
 		for _, counter := range result.Counters {
 			fmt.Fprintln(text, counter)
+		}
+		for _, record := range result.Records {
+			if record.Version == 0 {
+				fmt.Fprintf(text, "%q absent\n", record.Key)
+			} else {
+				fmt.Fprintf(text, "%q %q\n", record.Key, record.Value)
+			}
 		}
 	})
 }
@@ -210,9 +221,9 @@ func newTTLCommand(options *globalOptions) *cobra.Command {
 func newTxnCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "txn [FILE]",
-		Short: "Apply several writes in one partition, all or none",
+		Short: "Read and write several keys, all or none",
 		Long: `Apply a JSON array of operations, read from FILE or standard input, all or none.
-All keys must share a partition: the prefix through the first '#'.
+The keys may lie in any partitions and shards.
 
 Each operation has "op" and "key", and may have the conditions "if_absent",
 "if_present", "if_version" and "if_value".
@@ -221,6 +232,7 @@ Each operation has "op" and "key", and may have the conditions "if_absent",
   delete
   incr    optional "by", "min", "max" and "ttl"
   ttl     "ttl"; "0s" removes it
+  get     returns the record, as the earlier operations have left it
   check   conditions only
 
 For binary data, use "key_base64", "value_base64" and "if_value_base64".`,

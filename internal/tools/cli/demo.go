@@ -18,7 +18,7 @@ func newDemoOptions() bench.Options {
 	options.Local.NodeCount = 3
 	options.Local.FreezeAutomation = true
 	options.ShardBytes, options.ConnectionCount = 24<<20, 8
-	options.BaseRate, options.Rate = 500, 5000
+	options.Mix, options.BaseRate, options.Rate = "checkout", 200, 2000
 	options.SurgeAt, options.SplitAt, options.Duration = time.Second, 3*time.Second, 8*time.Second
 	options.Cut, options.CopyBytesPerSecond, options.Verify = pb.Cut_CUT_COPY, 12<<20, true
 	return options
@@ -35,7 +35,7 @@ everything again.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			demo := newDemoOptions()
 			demo.Observer = &benchPrinter{output: command.ErrOrStderr()}
-			demo.Observer.ObserveEvent("A concert goes on sale, and its shard is split while buyers hold seats.\n")
+			demo.Observer.ObserveEvent("A concert goes on sale, and its shard is split while buyers check out.\n")
 			result, err := bench.Run(command.Context(), demo)
 			if err != nil {
 				return err

@@ -87,10 +87,12 @@ func parseOperation(data []byte) (client.Op, error) {
 		return client.Op{}, fmt.Errorf(`"op": "ttl" on key %.100q needs the field "ttl"; "0s" removes the TTL`, key)
 	case o.Op == "ttl":
 		return client.OpSetTTL(string(key), ttl, options...), nil
+	case o.Op == "get":
+		return client.OpGet(string(key), options...), nil
 	case o.Op == "check":
 		return client.OpCheck(string(key), options...), nil
 	}
-	return client.Op{}, fmt.Errorf(`field "op" is %.100q; expected put, delete, incr, ttl or check`, o.Op)
+	return client.Op{}, fmt.Errorf(`field "op" is %.100q; expected put, delete, incr, ttl, get or check`, o.Op)
 }
 
 // checkNoNull refuses a null field, as a script writes for a failed look-up.

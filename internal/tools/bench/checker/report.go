@@ -22,6 +22,7 @@ const (
 	EarlyExpiry     Kind = "early_expiry"
 	LateExpiry      Kind = "late_expiry"
 	CorruptAnswer   Kind = "corrupt_answer"
+	PartialCheckout Kind = "partial_checkout"
 	SplitMismatch   Kind = "split_mismatch"
 )
 

@@ -61,11 +61,10 @@ func (g *Generator) reportViolation(t table, index int, violation *checker.Viola
 }
 
 func (g *Generator) endWithoutEffect(operation *Operation, end time.Duration) {
-	t := operation.address.table
-	for _, access := range operation.accesses {
+	for t, access := range operation.iterateAccesses {
 		g.reportViolation(t, access.Key, g.getRegisters(t).EndWithoutEffect(access, end))
 	}
-	if t == orderTable {
+	if t := operation.address.table; t == orderTable {
 		g.orders.EndRefused(operation.address.index)
 	} else if t == counterTable && operation.Request.IsWrite() {
 		g.counters[operation.address.index].EndRefused()
@@ -73,8 +72,7 @@ func (g *Generator) endWithoutEffect(operation *Operation, end time.Duration) {
 }
 
 func (g *Generator) endUnknown(operation *Operation) {
-	t := operation.address.table
-	for _, access := range operation.accesses {
+	for t, access := range operation.iterateAccesses {
 		g.reportViolation(t, access.Key, g.getRegisters(t).EndUnknown(access))
 	}
 }
@@ -86,7 +84,7 @@ func (g *Generator) endApplied(operation *Operation, response *pb.Response, end 
 	if version == 0 || t == counterTable && len(response.Counters) != 1 {
 		return false
 	}
-	for _, access := range operation.accesses {
+	for t, access := range operation.iterateAccesses {
 		g.reportViolation(t, access.Key, g.getRegisters(t).EndApplied(access, version, end))
 	}
 	switch t {
@@ -101,7 +99,6 @@ func (g *Generator) endApplied(operation *Operation, response *pb.Response, end 
 }
 
 func (g *Generator) endConflict(operation *Operation, current *pb.Record, end time.Duration) (isWellFormed bool) {
-	t := operation.address.table
 	failed := slices.IndexFunc(operation.Request.Txn.Conditions, func(c *pb.Condition) bool {
 		return bytes.Equal(c.Key, current.GetKey())
 	})
@@ -109,10 +106,15 @@ func (g *Generator) endConflict(operation *Operation, current *pb.Record, end ti
 	if failed < 0 || !isValid {
 		return false
 	}
-	if t == orderTable {
-		g.reportViolation(t, operation.address.index, g.orders.EndConflict())
+	if operation.address.table == orderTable { // The order has the first condition, and no access.
+		if failed--; failed < 0 {
+			g.reportViolation(orderTable, operation.address.index, g.orders.EndConflict())
+		} else {
+			g.orders.EndRefused(operation.address.index)
+		}
 	}
 	for index, access := range operation.accesses {
+		t := operation.getAccessTable(index)
 		if index == failed {
 			g.reportViolation(t, access.Key, g.getRegisters(t).EndObserved(access, record, end))
 		} else {

@@ -15,14 +15,17 @@ type finalState struct {
 	mutex     sync.Mutex
 	generator *Generator
 	present   [tableCount]checker.Bitset
+	// audit is nil unless the mix has checkouts.
+	audit *checkoutAudit
 }
 
 // CheckFinalState reads every row of the sale, once all operations have ended,
 // and adds any violation to the report. getTime is the operations' clock.
 func (s *Sale) CheckFinalState(ctx context.Context, execute Execute, getTime func() time.Duration) (rowCount int64, err error) {
 	var states [GeneratorCount]finalState
+	audit := s.newCheckoutAudit()
 	for id := range states {
-		states[id].generator = s.Generators[id]
+		states[id].generator, states[id].audit = s.Generators[id], audit
 	}
 	var total atomic.Int64
 	scanStart := getTime()
@@ -57,6 +60,9 @@ func (s *Sale) CheckFinalState(ctx context.Context, execute Execute, getTime fun
 		group.Go(func() { states[id].checkAbsentKeys(scanStart, scanEnd) })
 	}
 	group.Wait()
+	if audit != nil {
+		audit.reportMismatches()
+	}
 	return total.Load(), nil
 }
 
@@ -81,6 +87,9 @@ func (f *finalState) checkRow(a address, found *pb.Record, start, end time.Durat
 	if isWellFormed {
 		f.checkKey(a.table, a.index, record, count, start, end)
 	}
+	if f.audit != nil {
+		f.audit.addRow(a, record, count)
+	}
 	return isWellFormed
 }
 
@@ -97,7 +106,9 @@ func (f *finalState) checkAbsentKeys(start, end time.Duration) {
 func (f *finalState) checkKey(t table, index int, record checker.Record, count checker.Count, start, end time.Duration) {
 	switch g := f.generator; t {
 	case counterTable:
-		g.reportViolation(t, index, g.counters[index].CheckFinal(count))
+		if f.audit == nil {
+			g.reportViolation(t, index, g.counters[index].CheckFinal(count))
+		}
 	case orderTable:
 		g.reportViolation(t, index, g.orders.CheckFinal(index, record.Version))
 	default:

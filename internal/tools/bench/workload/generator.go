@@ -35,6 +35,8 @@ type Generator struct {
 	carts, seats *checker.Registers
 	counters     []checker.Counter
 	orders       checker.Inserts
+	// checkouts is indexed like orders, and may be shorter.
+	checkouts []checkout
 
 	cartSkew, counterSkew, seatRowSkew skew
 }
@@ -51,7 +53,7 @@ func newGenerator(sale *Sale, id int) *Generator {
 	}
 	g.random = rand.New(&g.source)
 	seatCount := sectionsPerGenerator * seatsPerSection
-	if mix.seats == 0 {
+	if mix.seats+mix.checkouts == 0 {
 		seatCount = seatsPerRow
 	} else if mix.seatRowCount > 0 {
 		seatCount = mix.seatRowCount * seatsPerRow
@@ -82,6 +84,8 @@ func (g *Generator) BeginOperation(now time.Duration) *Operation {
 		operation = g.beginSeatMap(now)
 	case isDrawn(mix.counters):
 		return g.beginIncrement(now)
+	case isDrawn(mix.checkouts):
+		operation = g.beginCheckout(now)
 	case isDrawn(mix.orders):
 		return g.beginOrder()
 	default:
@@ -94,10 +98,13 @@ func (g *Generator) BeginOperation(now time.Duration) *Operation {
 			return g.beginOrder()
 		}
 	}
-	if operation == nil {
-		return g.beginCounterGet(now)
+	switch {
+	case operation != nil:
+		return operation
+	case mix.checkouts > 0:
+		return g.beginOrder()
 	}
-	return operation
+	return g.beginCounterGet(now)
 }
 
 func (g *Generator) drawIndex(s *skew, attempt int, now time.Duration) int {

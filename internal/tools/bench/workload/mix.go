@@ -20,7 +20,7 @@ type Mix struct {
 	// HasBursts asks the driver for bursts on top of the surge.
 	HasBursts bool
 	// Relative frequencies of writes.
-	seats, carts, counters, orders int
+	seats, carts, counters, orders, checkouts int
 	// Relative frequencies of reads, on the same scale.
 	gets, seatMaps int
 	// The shares of seat and cart writes that do not avoid a conflict.
@@ -28,9 +28,10 @@ type Mix struct {
 	// largeValueShare of cart values are 1 to 64 KiB.
 	largeValueShare float64
 	// seatRowCount limits a generator's rows of seats; zero means all.
-	seatRowCount int
-	valueStyle   valueStyle
-	motion       hotSpotMotion
+	seatRowCount  int
+	valueStyle    valueStyle
+	motion        hotSpotMotion
+	checkoutLimit checkoutLimit
 
 	hasHotPartition, hasMonotonicOrders, hasMassExpiry bool
 	// readsBeforeWrites makes each arrival a get, whose answer a write follows.
@@ -63,6 +64,9 @@ func listMixes() []Mix {
 		{Name: "hot-counter", carts: 15, counters: 85, gets: 10, hasHotPartition: true},
 		{Name: "reads-only", gets: 100},
 		{Name: "single-key", carts: 100},
+		{Name: "checkout", checkouts: 100, gets: 5, seatMaps: 5, seatContention: 0.05, checkoutLimit: accountLimit},
+		{Name: "checkout-one-counter", checkouts: 100, seatContention: 0.05, checkoutLimit: saleLimit},
+		{Name: "checkout-no-counter", checkouts: 100, seatContention: 0.05},
 	}
 }
 
@@ -86,7 +90,7 @@ func FindMix(name string) (Mix, error) {
 }
 
 // IsPortable reports whether the mix does without TTLs and increments.
-func (m Mix) IsPortable() bool { return m.seats+m.counters == 0 }
+func (m Mix) IsPortable() bool { return m.seats+m.counters == 0 && m.checkoutLimit == noLimit }
 
 // GetRequestRate returns the rate of all requests at writeRate. A mix whose
 // arrivals are all reads takes writeRate as their rate.
@@ -97,5 +101,5 @@ func (m Mix) GetRequestRate(writeRate float64) float64 {
 	return writeRate * float64(m.getTotalWeight()) / float64(m.getWriteWeight())
 }
 
-func (m Mix) getWriteWeight() int { return m.seats + m.carts + m.counters + m.orders }
+func (m Mix) getWriteWeight() int { return m.seats + m.carts + m.counters + m.orders + m.checkouts }
 func (m Mix) getTotalWeight() int { return m.getWriteWeight() + m.gets + m.seatMaps }

@@ -33,7 +33,8 @@ type operationStorage struct {
 	txn        pb.TxnRequest
 	conditions []*pb.Condition
 	mutations  []*pb.Mutation
-	buffer     []byte
+	// unused is the empty slice at the end of the used part of buffer.
+	buffer, unused []byte
 }
 
 // ReleaseOperation lets a later request reuse the memory of an operation that has ended.
@@ -66,31 +67,43 @@ func (g *Generator) makeKey(t table, index int) []byte {
 
 // newWrite builds a transaction that applies write to count keys from first on.
 func (g *Generator) newWrite(t table, first, count int, write checker.Write, valueSize int) *Operation {
+	operation := g.newTxn(t, first, count)
+	for index := range count {
+		g.addWrite(operation, address{g.id, t, first + index}, write, valueSize)
+	}
+	return operation
+}
+
+// newTxn returns an empty transaction with room for keyCount calls of addWrite.
+func (g *Generator) newTxn(t table, first, keyCount int) *Operation {
 	operation := g.newOperation(t, first)
 	storage := operation.storage
-	for len(storage.mutations) < count {
+	for len(storage.mutations) < keyCount {
 		storage.conditions, storage.mutations = append(storage.conditions, &pb.Condition{}), append(storage.mutations, &pb.Mutation{})
 	}
-	storage.txn = pb.TxnRequest{Conditions: storage.conditions[:count], Mutations: storage.mutations[:count]}
-	storage.buffer = slices.Grow(storage.buffer, count*(g.sale.layout.getMaxKeyBytes()+valueBytes))
-	buffer := storage.buffer // A large value does not fit, and is allocated apart.
-	for index := range count {
-		condition, mutation := storage.conditions[index], storage.mutations[index]
-		*condition, *mutation = pb.Condition{}, pb.Mutation{}
-		buffer = g.sale.layout.appendKey(buffer[len(buffer):], address{g.id, t, first + index})
-		key := buffer[:len(buffer):len(buffer)]
-		condition.Kind, condition.Key = pb.Condition_KIND_ABSENT, key
-		if write.IfVersion != 0 {
-			condition.Kind, condition.Version = pb.Condition_KIND_VERSION_EQUALS, uint64(write.IfVersion)
-		}
-		mutation.Kind, mutation.Key = pb.Mutation_KIND_DELETE, key
-		if write.Stamp != 0 {
-			buffer = appendValue(buffer[len(buffer):], key, write.Stamp, valueSize, g.sale.options.Mix.valueStyle)
-			mutation.Kind, mutation.Value, mutation.TtlMs = pb.Mutation_KIND_PUT, buffer, uint64(write.TTL.Milliseconds())
-		}
-	}
-	operation.Request.Txn = &storage.txn
+	storage.txn = pb.TxnRequest{}
+	storage.buffer = slices.Grow(storage.buffer, keyCount*(g.sale.layout.getMaxKeyBytes()+valueBytes))
+	storage.unused, operation.Request.Txn = storage.buffer, &storage.txn
 	return operation
+}
+
+func (g *Generator) addWrite(operation *Operation, target address, write checker.Write, valueSize int) {
+	storage, count := operation.storage, len(operation.storage.txn.Mutations)+1
+	storage.txn.Conditions, storage.txn.Mutations = storage.conditions[:count:count], storage.mutations[:count:count]
+	condition, mutation := storage.conditions[count-1], storage.mutations[count-1]
+	*condition, *mutation = pb.Condition{}, pb.Mutation{}
+	buffer := g.sale.layout.appendKey(storage.unused, target)
+	key := slices.Clip(buffer)
+	condition.Kind, condition.Key = pb.Condition_KIND_ABSENT, key
+	if write.IfVersion != 0 {
+		condition.Kind, condition.Version = pb.Condition_KIND_VERSION_EQUALS, uint64(write.IfVersion)
+	}
+	mutation.Kind, mutation.Key = pb.Mutation_KIND_DELETE, key
+	if write.Stamp != 0 { // A large value does not fit, and is allocated apart.
+		buffer = appendValue(buffer[len(buffer):], key, write.Stamp, valueSize, g.sale.options.Mix.valueStyle)
+		mutation.Kind, mutation.Value, mutation.TtlMs = pb.Mutation_KIND_PUT, buffer, uint64(write.TTL.Milliseconds())
+	}
+	storage.unused = buffer[len(buffer):]
 }
 
 func (g *Generator) newIncrement(counter int) *Operation {
