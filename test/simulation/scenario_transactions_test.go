@@ -22,7 +22,10 @@ var homeSeat, leftSeat, rightSeat = FormatTxnKey(homePartition, "a"), FormatTxnK
 // txnScenario has s.leader lead every shard, so that each step of the coordinator, s.follower, crosses the network.
 type txnScenario struct{ *scenario }
 
-func withHomeShard(o *Options) { o.SplitKeys = [][]byte{[]byte(formatPartition(4))} }
+// withHomeShard also opens the gates of unfinished features, whose reads must honor locks too.
+func withHomeShard(o *Options) {
+	o.SplitKeys, o.InitialVersion = [][]byte{[]byte(formatPartition(4))}, ids.DevelopmentClusterVersion
+}
 
 func newTxnScenario(s *scenario) txnScenario {
 	txnScenario{s}.gatherLeaders(s.leader)
@@ -46,6 +49,7 @@ func (s txnScenario) gatherLeaders(m *Machine) {
 
 func (s txnScenario) addNode() *Machine {
 	added := s.AddMachine()
+	added.MaxClusterVersion = s.leader.MaxClusterVersion
 	added.Start()
 	s.WaitUntil("the node has joined", added.IsRunning)
 	return added

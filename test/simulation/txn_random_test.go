@@ -27,7 +27,7 @@ func TestTransactionsUnderRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
-			options.InitialVersion = ids.MaxClusterVersion
+			options.InitialVersion = []ids.ClusterVersion{ids.MaxClusterVersion, ids.DevelopmentClusterVersion}[seed%2]
 			c := NewCluster(t, options)
 			c.StartTxnWorkload()
 			injectRandomFaults(c)

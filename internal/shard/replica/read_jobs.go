@@ -191,7 +191,8 @@ func (j *readJob) serveCalls(calls []Call) {
 			continue
 		}
 		switch response, err := j.readRequest(call.Request()); {
-		case j.hasRefusedPin:
+		// Only on the leader's node can a waiting read hold back the later prepares that would starve it.
+		case j.hasRefusedPin || !j.mayPin && response.GetFailure().IsLocked():
 			j.due, j.hasRefusedPin = append(j.due, call), false
 		case err == nil:
 			servedCount++
