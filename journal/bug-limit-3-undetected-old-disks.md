@@ -45,8 +45,10 @@ executes itself again. The counter is part of the detector's stamp, so that star
 Recovering within the process was rejected by reasoning. Its gateway and leaders still hold the requests of the snapshot's moment, and would execute
 a write without an ID a second time. Exiting would stop a node that has no supervisor at every suspension to a snapshot, which changes the counter too.
 
-A message that had passed the check at the snapshot can still leave. To Raft it is a delayed one. If it is a forwarded write without an ID, and its connection
-had not been opened yet, it can apply twice.
+A message that had passed the check at the snapshot may still be queued, and may have been sent since. On its old connection, TCP discards the repeated bytes.
+A new connection is used only after another check.
+
+**Cost.** One load from memory, which took 1.4 ns on a mapped file. The device's own page was not measured.
 
 **Tests.** `TestReportedRestoreCountsAsReboot`, `TestProcessSendsAndAnswersNothingAfterReportedRestore`, `TestReportedRestoresUnderLoadLoseNoWrite`, and
 `TestNodesRestartAndRecoverWhenGenerationCounterChanges`, in which real processes map a file. No real virtual machine was restored.

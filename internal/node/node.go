@@ -270,10 +270,6 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 	}
 }
 
-// NotifyPeerConnected reports a new connection for the replicas' messages. A resumed
-// process must open one, and this node may not have seen the last one fail.
-func (n *Node) NotifyPeerConnected(node ids.NodeID) { n.peerPositions.recordDisconnection(node) }
-
 // NotifyPeerDown reports that a connection to node broke.
 func (n *Node) NotifyPeerDown(node ids.NodeID) {
 	n.peerPositions.recordDisconnection(node)

@@ -33,7 +33,7 @@ func (s *scenario) resumeLeader(snapshot *scenario, restore leaderRestore) {
 		snapshot.leader.Start()
 	}
 	for _, m := range s.Machines { // The snapshot's TCP connections cannot continue.
-		m.Call(func(n *node.Node) { n.NotifyPeerConnected(s.leader.ID) })
+		m.Call(func(n *node.Node) { n.NotifyPeerConnected(s.leader.ID, true) })
 	}
 	s.RunFor(maxLinkDelay)
 	forwardPackets := func(from, to *scenario, match func(*Packet) bool) {

@@ -15,6 +15,7 @@ func (l *lane) getConnection() *connection {
 // addConnection makes the lane use c: an older connection may belong to a process that has lost power.
 // If both ends have dialed, the one with the higher ID closes its own connection.
 func (l *lane) addConnection(c *connection) {
+	l.transport.handler.NotifyPeerConnected(l.peer.id, l.kind == controlLane)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connections = append(slices.DeleteFunc(l.connections, (*connection).isClosed), c)
@@ -34,9 +35,6 @@ func (l *lane) serveConnection(c *connection) {
 	count := &l.transport.counters[l.kind].connections
 	count.Add(1)
 	defer count.Add(-1)
-	if l.kind == controlLane {
-		l.transport.handler.NotifyPeerConnected(l.peer.id)
-	}
 	if c.receive(); c != l.getConnection() {
 		l.removeConnection(c)
 		// The peer is up, but nothing else would end the forwards that were on c.

@@ -32,8 +32,8 @@ import (
 type Handler interface {
 	// Receive takes ownership of messages, whose byte fields alias one buffer.
 	Receive(from ids.NodeID, messages []*peerpb.Message)
-	// NotifyPeerConnected precedes the messages of each connection of the control lane.
-	NotifyPeerConnected(ids.NodeID)
+	// NotifyPeerConnected precedes the messages of each connection, in both directions.
+	NotifyPeerConnected(peer ids.NodeID, isControlLane bool)
 	// NotifyPeerDown says that the peer may have failed, and that any messages to or from it may have been lost.
 	NotifyPeerDown(ids.NodeID)
 	// NotifyRequestsLost says that forwards to the peer, or their replies, may have been lost.

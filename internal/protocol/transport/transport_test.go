@@ -42,7 +42,7 @@ type testNode struct {
 	downCount atomic.Int64
 	lossCount atomic.Int64
 
-	connectionCount atomic.Int64
+	onConnection func(isControlLane bool)
 
 	diskVersion ids.ClusterVersion
 }
@@ -85,7 +85,11 @@ func (n *testNode) Receive(_ ids.NodeID, messages []*peerpb.Message) {
 	}
 }
 
-func (n *testNode) NotifyPeerConnected(ids.NodeID) { n.connectionCount.Add(1) }
+func (n *testNode) NotifyPeerConnected(_ ids.NodeID, isControlLane bool) {
+	if n.onConnection != nil {
+		n.onConnection(isControlLane)
+	}
+}
 
 func (n *testNode) NotifyPeerDown(ids.NodeID)                  { n.downCount.Add(1) }
 func (n *testNode) NotifyRequestsLost(ids.NodeID)              { n.lossCount.Add(1) }
@@ -482,12 +486,20 @@ func TestHandshakeRefusesReleaseBelowDiskVersion(t *testing.T) {
 	require.ErrorContains(t, err, "the release of node 1 knows cluster version")
 }
 
-func TestControlConnectionIsReportedBeforeItsMessages(t *testing.T) {
-	first, second := startPair(t, nil)
-	require.True(t, first.Send(2, &peerpb.Message{Directory: []byte("bulk")}))
-	second.receiveMessage(t)
-	require.Zero(t, second.connectionCount.Load())
-	require.True(t, first.Send(2, newAppend(nil)))
-	second.receiveMessage(t)
-	require.EqualValues(t, 1, second.connectionCount.Load())
+func TestConnectionIsReportedBeforeItsMessages(t *testing.T) {
+	first, second := newPair(t, nil)
+	senderReports, receiverReports := make(chan bool), make(chan bool, 1)
+	first.onConnection = func(isControlLane bool) { senderReports <- isControlLane }
+	second.onConnection = func(isControlLane bool) { receiverReports <- isControlLane }
+	first.start(1)
+	second.start(2)
+	for isControlLane, message := range map[bool]*peerpb.Message{true: newAppend(nil), false: {Forward: &peerpb.Forward{}}} {
+		require.True(t, first.Send(2, message))
+		receiverReport := <-receiverReports
+		time.Sleep(20 * time.Millisecond) // The sender's report is still blocked.
+		earlyCount := len(second.received)
+		require.Equal(t, []bool{isControlLane, isControlLane}, []bool{<-senderReports, receiverReport})
+		require.Zero(t, earlyCount)
+		second.receiveMessage(t)
+	}
 }
