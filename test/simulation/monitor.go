@@ -70,6 +70,8 @@ func (m *monitor) observeMessage(sender *incarnation, message *peerpb.ReplicaMes
 		if count := shard.countUnappliedChanges(raft); count > 1 {
 			m.cluster.Failf("replica %d of shard %d campaigns with %d unapplied changes of members", message.FromReplicaId, shardID, count)
 		}
+		// A member without a leader can raise its commit index by itself.
+		m.commitEntries(shardID, ids.EntryID{Term: ids.Term(raft.LogTerm), Index: ids.Index(raft.Index)}, ids.Index(raft.Applied))
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
 		if shard.leaders[term] == nil {
 			m.cluster.Logf("shard %d: replica %d leads term %d", shardID, message.FromReplicaId, term)
@@ -84,7 +86,7 @@ func (m *monitor) observeMessage(sender *incarnation, message *peerpb.ReplicaMes
 			m.cluster.Failf("two processes of replica %d of shard %d lead term %d", leader.replicaID, shardID, term)
 		}
 		m.addEntries(shardID, leader, raft)
-		m.commitEntries(shardID, leader, ids.Index(raft.Commit))
+		m.commitEntries(shardID, leader.last, ids.Index(raft.Commit))
 	}
 }
 
@@ -118,10 +120,10 @@ func (m *monitor) addEntries(shardID ids.ShardID, leader *observedLeader, raft *
 	}
 }
 
-// commitEntries follows the leader's log back to the entries that are known to be committed.
-func (m *monitor) commitEntries(shardID ids.ShardID, leader *observedLeader, commit ids.Index) {
+// commitEntries follows the log that ends with last back to the entries that are known to be committed.
+func (m *monitor) commitEntries(shardID ids.ShardID, last ids.EntryID, commit ids.Index) {
 	shard := m.shards[shardID]
-	for entry := shard.entries[leader.last]; entry.Entry != nil; entry = shard.entries[entry.previous] {
+	for entry := shard.entries[last]; entry.Entry != nil; entry = shard.entries[entry.previous] {
 		index := ids.Index(entry.Index)
 		if known, exists := shard.committed[index]; exists {
 			// A deposed leader may hold other entries beyond its own commit index.

@@ -66,7 +66,7 @@ func TestPendingChildThatWasUnreadableOnAllNodesIsRebuiltFromItsParent(t *testin
 	runScenarios(t, eachInterruption, func(s *scenario, interrupt func(*Machine)) {
 		s.put(rightKey+"inherited", "1")
 		split := s.splitWithoutFirstFlushes()
-		clearWriteErrors := s.injectErrors(fmt.Sprintf("^create .*/%d-0/ingest-", split.RightId), syscall.EIO, s.Machines...)
+		clearWriteErrors := s.failFirstFlush(split.RightId, s.Machines...)
 		for _, m := range s.Machines {
 			m.stalls = nil
 		}
