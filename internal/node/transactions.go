@@ -23,11 +23,12 @@ type TxnStats struct {
 }
 
 func (n *Node) newTransactionService() *transactions.Service {
+	findShard := func(key []byte) ids.ShardID { return n.routes.Lookup(key).GetShard().ShardID() }
 	return transactions.New(transactions.Options{
 		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
-		CheckEnabled: n.checkTransactionsEnabled,
+		CheckEnabled: n.checkTransactionsEnabled, FindShard: findShard,
 		FindTable: func(key []byte) *txntable.Applied {
-			if local := n.replicas.get(n.routes.Lookup(key).GetShard().ShardID()); local != nil && isServingLeader(local.View()) {
+			if local := n.replicas.get(findShard(key)); local != nil && isServingLeader(local.View()) {
 				return local.GetTxnTable()
 			}
 			return nil

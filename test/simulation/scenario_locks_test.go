@@ -180,3 +180,23 @@ func TestContinuousReservationsStarveNoRequest(t *testing.T) {
 		s.RunFor(time.Second)
 	})
 }
+
+func TestOneCounterServesFiveThousandCheckoutsPerSecondOnSlowLinks(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		for _, from := range s.Machines {
+			for _, to := range s.Machines {
+				s.Network.Congest(from, to, Congestion{Delay: time.Millisecond}) // a round trip of 3.1 ms on average
+			}
+		}
+		s.transferLeader(s.parentID, s.other)
+		operations := make([]*TxnOperation, 1500)
+		for index := range operations {
+			s.After(time.Duration(index)*time.Second/5000, func() { operations[index] = s.sendTxn(s.leader, newAdmission(index, 10_000)) })
+		}
+		s.RunFor(400 * time.Millisecond)
+		for _, operation := range operations {
+			s.True(operation.IsApplied(), "%v", operation)
+			s.Less(operation.getLatency(), 50*time.Millisecond)
+		}
+	})
+}

@@ -24,7 +24,18 @@ type transaction struct {
 	generation uint64
 	deadline   admission.Deadline
 	priority   ids.Timestamp
+	byteCount  int
+	start      func()
 	respond    func(*pb.Response)
+}
+
+func (t *transaction) GetDeadline() admission.Deadline { return t.deadline }
+
+func (t *transaction) GetSize() int { return t.byteCount }
+
+func newCoordinator(s *sender) *Coordinator {
+	s.windows = &windowTable{sender: s, windows: map[ids.ShardID]*window{}}
+	return &Coordinator{sender: s, account: s.Queues.NewAccount()}
 }
 
 // TakeRequests returns those of a client's requests that go straight to their shards, and answers the others.
@@ -59,19 +70,25 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 		plan: newPlan(request.Txn), generation: request.Generation, priority: c.sender.GetClusterTime(),
 		deadline: admission.NewDeadline(c.sender.Runtime.Elapsed(), request.RemainingMs),
 	}
-	byteCount := request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
-	if !c.account.HasRoom(0) {
-		return admission.FullFailure
-	}
-	c.account.Add(byteCount)
+	t.byteCount = request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
+	chargedBytes := 0
 	t.respond = func(response *pb.Response) {
-		c.account.Add(-byteCount)
+		c.account.Add(-chargedBytes)
 		response.Id, response.TxnState, response.ConflictIndex = request.Id, 0, 0
 		if !t.hasWrite() {
 			response.Version = 0
 		}
 		responder.Respond(response)
 	}
-	c.sender.queue.Post(func() { startAttempt(c.sender, t) })
+	t.start = func() {
+		if !c.account.HasRoom(0) {
+			t.respond(newRejection(admission.FullFailure))
+			return
+		}
+		chargedBytes = t.byteCount
+		c.account.Add(chargedBytes)
+		startAttempt(c.sender, t)
+	}
+	c.sender.queue.Post(func() { c.sender.windows.admitTransaction(t, false) })
 	return nil
 }

@@ -175,7 +175,7 @@ func (w *LockWaiter) executeCall(c *waitingCall) {
 	c.hasYielded = false
 	request := &pb.Request{RemainingMs: c.Deadline.GetRemainingMs(w.sender.Runtime.Elapsed())}
 	request.CopyOperation(c.Request)
-	w.sender.sendRequest(request, responseHandler{func(response *pb.Response) { w.receiveResponse(c, response) }, c.HasRoom})
+	w.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) { w.receiveResponse(c, response) }, hasRoom: c.HasRoom})
 }
 
 func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {

@@ -12,6 +12,8 @@ type sender struct {
 	Options
 	counters *Counters
 	queue    *env.Queue
+	// windows is nil unless the sender is a coordinator's.
+	windows  *windowTable
 	requests []*pb.Request
 	handlers []responseHandler
 }
@@ -21,11 +23,12 @@ type responseHandler struct {
 	receive func(*pb.Response)
 	// hasRoom, if set, reports from any task whether the response of a read may be built.
 	hasRoom func() bool
+	window  *window
 }
 
 // batchResponder indexes handlers by request ID.
 type batchResponder struct {
-	queue    *env.Queue
+	sender   *sender
 	handlers []responseHandler
 }
 
@@ -36,13 +39,20 @@ func newSender(options Options, counters *Counters) *sender {
 }
 
 func (s *sender) sendRequest(request *pb.Request, handler responseHandler) {
+	// A prepare that waits for a lock is no load.
+	if s.windows != nil && (!isPrepare(request) || request.Txn.Phase.NoWait) {
+		handler.window = s.windows.beginStep(request.FirstKey())
+	}
 	request.Id = uint64(len(s.requests))
 	s.requests, s.handlers = append(s.requests, request), append(s.handlers, handler)
 }
 
 func (s *sender) flushRequests() {
+	if s.windows != nil {
+		s.windows.startQueued()
+	}
 	if len(s.requests) > 0 {
-		s.Execute(s.requests, &batchResponder{s.queue, s.handlers})
+		s.Execute(s.requests, &batchResponder{s, s.handlers})
 		s.requests, s.handlers = nil, nil
 	}
 }
@@ -54,14 +64,17 @@ func (s *sender) postAfter(delay time.Duration, task func()) (cancel func()) {
 // hasSent reports whether responder is that of one of the sender's batches.
 func (s *sender) hasSent(responder Responder) bool {
 	batch, isBatch := responder.(*batchResponder)
-	return isBatch && batch.queue == s.queue
+	return isBatch && batch.sender == s
 }
 
 func (b *batchResponder) Respond(response *pb.Response) {
-	b.queue.Post(func() {
-		receive := b.handlers[response.Id].receive
+	b.sender.queue.Post(func() {
+		handler := b.handlers[response.Id]
 		b.handlers[response.Id] = responseHandler{} // A slow request must not retain the others of its batch.
-		receive(response)
+		if handler.window != nil {
+			b.sender.windows.endStep(handler.window)
+		}
+		handler.receive(response)
 	})
 }
 

@@ -39,6 +39,8 @@ type Options struct {
 	GetClusterTime func() ids.Timestamp
 	// CheckEnabled returns nil if the cluster's version allows transactions across partitions.
 	CheckEnabled func() *pb.Failure
+	// FindShard returns the shard that owns key, as far as the node knows.
+	FindShard func(key []byte) ids.ShardID
 	// FindTable returns the table of the shard that owns key, or nil unless the node leads it.
 	FindTable func(key []byte) *txntable.Applied
 }
@@ -64,7 +66,7 @@ type Service struct {
 // New returns a Service.
 func New(options Options) *Service {
 	s := &Service{}
-	s.Coordinator = &Coordinator{sender: newSender(options, &s.Counters), account: options.Queues.NewAccount()}
+	s.Coordinator = newCoordinator(newSender(options, &s.Counters))
 	s.LockWaiter = newLockWaiter(newSender(options, &s.Counters))
 	s.Sweeper = &Sweeper{sender: newSender(options, &s.Counters), running: map[holderKey]bool{}}
 	return s

@@ -13,12 +13,13 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
-// testNode has one shard, whose rows all stay in its evaluator's overlay.
+// testNode has one evaluator, in whose overlay all rows stay. A key's first byte stands for its shard.
 type testNode struct {
 	t         require.TestingT
 	scheduler *sim.Scheduler
@@ -26,6 +27,8 @@ type testNode struct {
 	evaluator *kv.Evaluator
 	table     *txntable.Applied
 	lastIndex ids.Index
+	// stalledCount counts the requests for the key "stalled", which get no response.
+	stalledCount int
 }
 
 type emptySource struct{ kv.RowSource }
@@ -45,6 +48,7 @@ func newTestNode(t require.TestingT) *testNode {
 	n.service = New(Options{
 		Runtime: n.scheduler.NewProcess("node"), Queues: budget.NewPool(64 << 20), Execute: n.executeRequests,
 		CheckEnabled:   func() *pb.Failure { return nil },
+		FindShard:      func(key []byte) ids.ShardID { return ids.ShardID(key[0]) },
 		GetClusterTime: n.scheduler.Now, FindTable: func([]byte) *txntable.Applied { return n.table },
 	})
 	return n
@@ -53,6 +57,10 @@ func newTestNode(t require.TestingT) *testNode {
 func (n *testNode) executeRequests(requests []*pb.Request, responder Responder) {
 	for _, request := range requests {
 		require.NoError(n.t, request.Validate())
+		if string(request.FirstKey()) == "stalled" {
+			n.stalledCount++
+			continue
+		}
 		var preparer kv.Preparer
 		preparer.ReserveWrite(request)
 		writes, response := []kv.Write{{PreparedWrite: preparer.PrepareWrite(request)}}, &pb.Response{}
@@ -173,4 +181,23 @@ func TestIdempotencyKeyCoversEveryPartition(t *testing.T) {
 		txn.IdempotencyKey = []byte(strings.Repeat("x", 1+index/2))
 		require.Len(t, n.runTxn(txn).Current.GetValue(), pb.MaxValueBytes)
 	}
+}
+
+func TestFullWindowHoldsBackOnlyTransactionsOfItsShard(t *testing.T) {
+	n, outcomeCounts := newTestNode(t), map[pb.Outcome]int{}
+	submitTxn := func(lastKey string) {
+		txn := newMutations(pb.Mutation_KIND_GET, 3, 0)
+		txn.Mutations[2].Key = []byte(lastKey)
+		n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn}}, responderFunc(func(response *pb.Response) { outcomeCounts[response.Outcome]++ }))
+	}
+	for range windowStepCount + 100 {
+		submitTxn("stalled")
+	}
+	n.scheduler.RunFor(100 * time.Millisecond)
+	submitTxn("other")
+	n.scheduler.RunFor(100 * time.Millisecond)
+	require.Equal(t, map[pb.Outcome]int{pb.Outcome_OUTCOME_APPLIED: 1}, outcomeCounts)
+	n.scheduler.RunFor(admission.MaxWait)
+	require.Equal(t, 100, outcomeCounts[pb.Outcome_OUTCOME_REJECTED])
+	require.Equal(t, windowStepCount, n.stalledCount)
 }
