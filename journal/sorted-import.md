@@ -49,3 +49,40 @@ Nodes now refuse the commands behind [LOSS-16](bug-loss-16-commands-of-earlier-r
 That of 729ebc2 has the handshake of 7502f6a, but its `import` and `restore` begin with a load that no other release sends. Neither check stops a command of 729ebc2 that was already running when the nodes were upgraded.
 
 Nodes keep load sessions and their version tags. The `import` of 7502f6a would give wrong answers without the tags, and `LoadInSession` is in that release's manual.
+
+## Speed
+
+All figures are from `bench/transfer`: three nodes on tmpfs, 16 shards, a round trip of 3 ms, and every record checked. Rates count keys and values.
+[Performance](../docs/performance.md#import) has the current ones, and the comparison with 7502f6a.
+
+Each change alone, in seconds of the command's CPU for 256 MiB. The builds alternated on four shared cores of a busy machine:
+
+| Change | Sorted, 256 bytes | Unsorted, 64 bytes |
+|---|---|---|
+| A scanner for ordinary lines, in front of the JSON library | 6.8, 7.0 to 2.4, 2.4 | 13.8, 14.1 to 9.2, 9.3 |
+| Radix sort on cached digits, in place of comparisons | none | 9.2, 9.3 to 4.9, 5.0 |
+| Reused read buffers. The same commit changed the gzip library, which was not measured | not run | 5.3-5.7 to 5.0-5.3 |
+| Prefetching the sorted entries | not run | 5.0-5.3 to 4.4-4.7 |
+
+Requests in flight for each leader, in MiB/s, with four cores a node and 1 GiB. The host withheld 2.2 cores on average in the first of the three runs, and at most 0.1 in the others:
+
+| Requests | 256 bytes | 64 bytes |
+|---|---|---|
+| 3 of 512 KiB | 142, 204, 211 | |
+| **6 of 512 KiB** | 111, 307, 319 | 135, 197, 187 |
+| 16 of 512 KiB | 145, 401, 377 | not run, 181, 203 |
+| 16 of 1 MiB | 186, 402, 353 | |
+| 16 of 128 KiB | 178, 291, 278 | |
+
+Sixteen gain a quarter with large values, and nothing with small ones. Six stay, because every other client's write queues behind them, and that delay was not measured.
+
+## What remains
+
+- **The target of 200 MiB/s for each node** is met with 256 bytes only if a node's rate is what it stores, which with three nodes is the whole input. With 64 bytes it is just missed.
+  Counted as input divided by nodes, the rates are about 105 and 65.
+- With 64 bytes the nodes spend 3 us a record together. A profile showed the ordinary write path, with no single peak: memory tables, the overlay, fetches, and touching a growing heap. Loads could skip the overlay and the version cache, or arrive as files.
+- Validation and loading do not overlap, and one goroutine reads the input. A large cluster needs several commands, each with its own file. That is untested at scale.
+- Not measured: a real disk, inputs above 1 GiB (merges of spool files run only in a unit test), gzip, and the latency of other clients during an import.
+- The limit for each leader follows the routes at the start, so it does not grow after a split.
+- An import still needs every shard, for its epoch.
+- `restore` still proves by version counters that a record is unwritten, and waits for earlier loads. A backup is sorted and has a digest, so marks could replace `ordered_load.go`.
