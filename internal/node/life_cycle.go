@@ -43,7 +43,9 @@ func setState(batch *catalog.Batch, shard ids.ShardID, state statepb.Catalog_Sta
 		}
 		record.State = state
 	})
-	if isTombstone(batch.Get(shard)) {
+	if record := batch.Get(shard); record.RetainedLog != nil {
+		batch.Write(raftlog.Write{Shard: shard, HardState: &raftlog.HardState{}})
+	} else if isTombstone(record) {
 		batch.Write(raftlog.Write{Shard: shard, Clear: true})
 	}
 }
@@ -182,15 +184,15 @@ func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bo
 	s.sorted, s.changing[shard] = nil, true
 	endTask := s.beginTaskLocked()
 	r.Close(true, func() {
-		s.recordEnd(shard, state, endTask)
+		s.recordEnd(shard, state, r.DescribeRetainedLog(), endTask)
 		s.node.notifyChange()
 	})
 	return true
 }
 
 // recordEnd gives a shard that is marked as changing its last state. A
-// tombstone's files are deleted once the record is durable.
-func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, done func()) {
+// tombstone's files are deleted once the record is durable. Its log is cleared, unless retained is set.
+func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, retained *statepb.RetainedLog, done func()) {
 	s.shared.Runtime.HitFailpoint("destroy.record.before")
 	s.shared.Logger.Info("replica stopped", "shard", shard, "state", state)
 	s.shared.Catalog.Update(func() {
@@ -205,7 +207,12 @@ func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, d
 			s.mu.Unlock()
 			done()
 		})
-	}, func(batch *catalog.Batch) { setState(batch, shard, state) })
+	}, func(batch *catalog.Batch) {
+		if retained != nil && state != statepb.Catalog_STATE_DAMAGED {
+			batch.Edit(shard, func(record *statepb.Catalog) { record.RetainedLog = retained })
+		}
+		setState(batch, shard, state)
+	})
 	s.abandonOrphanedChildren()
 }
 
@@ -221,7 +228,7 @@ func (s *replicaSet) removeCorruptReplica(shard ids.ShardID, state statepb.Catal
 	delete(s.damageReports, shard)
 	endTask := s.beginTaskLocked()
 	s.mu.Unlock()
-	s.recordEnd(shard, state, endTask)
+	s.recordEnd(shard, state, nil, endTask)
 }
 
 // abandonOrphanedChildren marks as damaged each child that waits for a

@@ -6,6 +6,8 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/retention"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 const (
@@ -59,9 +61,12 @@ func (t *logTruncator) releaseLog() {
 		forcedIndexes[blocker.Shard] = blocker.Through
 	}
 	for _, blocker := range log.ListBlockers(plan.KeepBytes) {
+		request := retention.Request{Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow}
 		if r := t.node.replicas.get(blocker.Shard); r != nil {
-			r.ReleaseLog(retention.Request{Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow}, plan.IsOverLimit)
-		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
+			r.ReleaseLog(request, plan.IsOverLimit)
+		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetRetainedLog() != nil {
+			t.releaseRetainedLog(blocker.Shard, request)
+		} else if record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
 			t.node.replicas.requestLogRelease(record)
 		}
 	}
@@ -93,8 +98,8 @@ func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	var movable []ids.ShardID
 	totalBytes, isPinned := int64(0), false
 	for _, blocker := range log.ListBlockers(keepBytes) {
-		r, byteCount := t.node.replicas.get(blocker.Shard), log.Group(blocker.Shard).BytesAfter(0)
-		if byteCount > maxBytes || byteCount > maxHeldRewriteBytes && r != nil && r.IsLogHeld() {
+		byteCount := log.Group(blocker.Shard).BytesAfter(0)
+		if byteCount > maxBytes || byteCount > maxHeldRewriteBytes && t.isHeld(blocker.Shard) {
 			isPinned = true
 		} else {
 			movable, totalBytes = append(movable, blocker.Shard), totalBytes+byteCount
@@ -111,4 +116,27 @@ func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	if isPinned {
 		log.ShrinkSegments(keepBytes, !t.node.shared.IsDiskContended())
 	}
+}
+
+// releaseRetainedLog is Replica.ReleaseLog for the entries that a tombstone keeps for watches.
+func (t *logTruncator) releaseRetainedLog(shard ids.ShardID, request retention.Request) {
+	shared := t.node.shared
+	now, log := shared.Peers.ClusterTime(), shared.Log.Group(shard)
+	shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		retained := batch.Get(shard).RetainedLog
+		first, _ := log.FirstIndex()
+		switch through := max(retained.GetSinceIndex(), uint64(request.ForcedThrough)); {
+		case retained == nil: // A new replica has replaced the tombstone.
+		case request.IsDiskLow || now > ids.Timestamp(retained.ExpiresAtMicros) || through >= retained.ThroughIndex:
+			batch.Edit(shard, func(record *statepb.Catalog) { record.RetainedLog = nil })
+			batch.Write(raftlog.Write{Shard: shard, Clear: true})
+		case through >= first:
+			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: ids.Index(through)})
+		}
+	})
+}
+
+func (t *logTruncator) isHeld(shard ids.ShardID) bool {
+	r := t.node.replicas.get(shard)
+	return r != nil && r.IsLogHeld() || t.node.shared.Catalog.Get(shard).GetRetainedLog() != nil
 }

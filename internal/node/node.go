@@ -27,6 +27,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -121,6 +122,7 @@ type Node struct {
 	replicas      *replicaSet
 	gateway       *gateway.Gateway
 	directory     *directory.Service
+	watches       *watch.Hub
 	resources     resourceMonitor
 	verifications verifications
 	captures      captureService
@@ -249,6 +251,10 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 			n.gateway.ReceiveForward(from, message.Forward)
 		case message.ForwardReply != nil:
 			n.gateway.ReceiveReply(message.ForwardReply)
+		case message.WatchQuery != nil:
+			n.answerWatchQuery(from, message.WatchQuery)
+		case message.WatchReply != nil:
+			n.watches.ReceiveReply(message.WatchReply.CloneVT()) // A watcher must not retain the frame.
 		case message.Ping != nil:
 			n.shared.Peers.Receive(from, message.Ping)
 		case message.Snapshot != nil:

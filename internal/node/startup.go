@@ -116,6 +116,7 @@ func (n *Node) Start() (err error) {
 		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections,
 	})
 	n.gateway.Transactions = n.newTransactionService()
+	n.watches = n.newWatchHub(identity.ClusterId)
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,
 		Self: &pb.Node{

@@ -16,7 +16,9 @@ type Stats struct {
 	Counters *replica.Counters
 	Log      raftlog.Stats
 	LogBytes int64
-	Storage  storage.EngineStats
+	// WatchEventBytes is the size of the events that wait for watchers.
+	WatchEventBytes int64
+	Storage         storage.EngineStats
 
 	ForwardedCount, RedirectCount int64
 	AdvisedRelayCount             int
@@ -35,6 +37,7 @@ func (n *Node) Stats() Stats {
 		AdvisedRelayCount: len(n.gateway.FanIn.GetRelayAdvice().GetRelays()),
 		Leaders:           directoryHost{n}.ListLeaders(),
 	}
+	stats.WatchEventBytes, _ = n.shared.Budget.WatchEvents.GetUsage()
 	for _, r := range n.replicas.list() {
 		view := r.View()
 		// An idle leader runs no timers, and so does not step down without a majority.

@@ -64,6 +64,8 @@ type Budget struct {
 	// UnappliedEntries covers the committed entries that wait for their stores, and a leader's writes from
 	// their fetch on. A replica without room takes no more. In Queues, a backlog could take that room and never drain.
 	UnappliedEntries *Pool
+	// WatchEvents covers the events that wait for watchers, and ExpiryIndexes the keys whose expiries leaders must log.
+	WatchEvents, ExpiryIndexes *Pool
 
 	// PaceAllocation counts a copy of byteCount bytes for a request. A pool releases bytes before the
 	// collector frees them, so it blocks while garbage exceeds the heap's limit. By default it does nothing.
@@ -93,6 +95,8 @@ func New(limits Limits) *Budget {
 		Queues:            NewPool(getShare(8, 512<<20)),
 		Retries:           NewPool(getShare(5, 1<<30)),
 		UnappliedEntries:  NewPool(getShare(5, 4<<30)),
+		WatchEvents:       NewPool(getShare(3, 1<<30)),
+		ExpiryIndexes:     NewPool(getShare(2, 1<<30)),
 		PaceAllocation:    func(int) {},
 	}
 }

@@ -76,7 +76,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // In the order of an attempt.
@@ -136,7 +136,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -173,6 +173,8 @@ type Message struct {
 	// Request lane: never duplicated.
 	Forward      *Forward      `protobuf:"bytes,3,opt,name=forward,proto3" json:"forward,omitempty"`
 	ForwardReply *ForwardReply `protobuf:"bytes,4,opt,name=forward_reply,json=forwardReply,proto3" json:"forward_reply,omitempty"`
+	WatchQuery   *WatchQuery   `protobuf:"bytes,70,opt,name=watch_query,json=watchQuery,proto3" json:"watch_query,omitempty"`
+	WatchReply   *WatchReply   `protobuf:"bytes,71,opt,name=watch_reply,json=watchReply,proto3" json:"watch_reply,omitempty"`
 	// Bulk lane.
 	Snapshot *SnapshotMessage `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Encoded by the directory service.
@@ -351,6 +353,20 @@ func (x *Message) GetForwardReply() *ForwardReply {
 	return nil
 }
 
+func (x *Message) GetWatchQuery() *WatchQuery {
+	if x != nil {
+		return x.WatchQuery
+	}
+	return nil
+}
+
+func (x *Message) GetWatchReply() *WatchReply {
+	if x != nil {
+		return x.WatchReply
+	}
+	return nil
+}
+
 func (x *Message) GetSnapshot() *SnapshotMessage {
 	if x != nil {
 		return x.Snapshot
@@ -486,6 +502,7 @@ type ReplicaMessage struct {
 	CommitHint     *CommitHint            `protobuf:"bytes,16,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	ReadIndexQuery *ReadIndexQuery        `protobuf:"bytes,70,opt,name=read_index_query,json=readIndexQuery,proto3" json:"read_index_query,omitempty"`
 	ReadIndexReply *ReadIndexReply        `protobuf:"bytes,71,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
+	WatchRenewal   *WatchRenewal          `protobuf:"bytes,72,opt,name=watch_renewal,json=watchRenewal,proto3" json:"watch_renewal,omitempty"`
 	// On an append, the entry that precedes its entries. On votes and recovery messages, the sender's last entry.
 	EntryChecksum *EntryChecksum `protobuf:"bytes,100,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
 	// The sender dropped a message, because its own entry, in entry_checksum, has other data.
@@ -615,6 +632,13 @@ func (x *ReplicaMessage) GetReadIndexReply() *ReadIndexReply {
 	return nil
 }
 
+func (x *ReplicaMessage) GetWatchRenewal() *WatchRenewal {
+	if x != nil {
+		return x.WatchRenewal
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetEntryChecksum() *EntryChecksum {
 	if x != nil {
 		return x.EntryChecksum
@@ -699,6 +723,68 @@ func (x *EntryChecksum) GetIsTruncated() bool {
 	return false
 }
 
+// WatchRenewal tells the leader that a replica serves watches.
+type WatchRenewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lease must also cover [start, end).
+	AddsRange     bool   `protobuf:"varint,1,opt,name=adds_range,json=addsRange,proto3" json:"adds_range,omitempty"`
+	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRenewal) Reset() {
+	*x = WatchRenewal{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRenewal) ProtoMessage() {}
+
+func (x *WatchRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRenewal.ProtoReflect.Descriptor instead.
+func (*WatchRenewal) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WatchRenewal) GetAddsRange() bool {
+	if x != nil {
+		return x.AddsRange
+	}
+	return false
+}
+
+func (x *WatchRenewal) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WatchRenewal) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // ReadIndexQuery asks the leader how a follower may serve the reads that it has received so far.
 type ReadIndexQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +795,7 @@ type ReadIndexQuery struct {
 
 func (x *ReadIndexQuery) Reset() {
 	*x = ReadIndexQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +807,7 @@ func (x *ReadIndexQuery) String() string {
 func (*ReadIndexQuery) ProtoMessage() {}
 
 func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +820,7 @@ func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexQuery.ProtoReflect.Descriptor instead.
 func (*ReadIndexQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadIndexQuery) GetId() uint64 {
@@ -758,7 +844,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +856,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +869,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadIndexReply) GetId() uint64 {
@@ -825,7 +911,7 @@ type CommitHint struct {
 
 func (x *CommitHint) Reset() {
 	*x = CommitHint{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +923,7 @@ func (x *CommitHint) String() string {
 func (*CommitHint) ProtoMessage() {}
 
 func (x *CommitHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +936,7 @@ func (x *CommitHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHint.ProtoReflect.Descriptor instead.
 func (*CommitHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitHint) GetTerm() uint64 {
@@ -898,7 +984,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +996,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1009,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1051,7 +1137,7 @@ type MemberHold struct {
 
 func (x *MemberHold) Reset() {
 	*x = MemberHold{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1149,7 @@ func (x *MemberHold) String() string {
 func (*MemberHold) ProtoMessage() {}
 
 func (x *MemberHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1162,7 @@ func (x *MemberHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberHold.ProtoReflect.Descriptor instead.
 func (*MemberHold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberHold) GetReplicaId() uint64 {
@@ -1112,7 +1198,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1210,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1223,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1180,7 +1266,7 @@ type SplitReport struct {
 
 func (x *SplitReport) Reset() {
 	*x = SplitReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1278,7 @@ func (x *SplitReport) String() string {
 func (*SplitReport) ProtoMessage() {}
 
 func (x *SplitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1291,7 @@ func (x *SplitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReport.ProtoReflect.Descriptor instead.
 func (*SplitReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitReport) GetSplitId() uint64 {
@@ -1240,7 +1326,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1338,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1351,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -1302,7 +1388,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1400,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1413,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1399,7 +1485,7 @@ type DescriptorExchange struct {
 
 func (x *DescriptorExchange) Reset() {
 	*x = DescriptorExchange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1497,7 @@ func (x *DescriptorExchange) String() string {
 func (*DescriptorExchange) ProtoMessage() {}
 
 func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1510,7 @@ func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
 func (*DescriptorExchange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescriptorExchange) GetShardId() uint64 {
@@ -1459,7 +1545,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1557,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1570,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Wake) GetResignedTerm() uint64 {
@@ -1504,7 +1590,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1602,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1615,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -1576,7 +1662,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1674,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1687,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1733,7 +1819,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1831,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1844,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -1823,7 +1909,7 @@ type LinkSample struct {
 
 func (x *LinkSample) Reset() {
 	*x = LinkSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1921,7 @@ func (x *LinkSample) String() string {
 func (*LinkSample) ProtoMessage() {}
 
 func (x *LinkSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1934,7 @@ func (x *LinkSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
 func (*LinkSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkSample) GetNodeId() uint64 {
@@ -1930,7 +2016,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2028,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2041,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -2053,7 +2139,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2151,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2164,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -2143,7 +2229,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2241,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2254,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -2206,7 +2292,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2304,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2317,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -2380,7 +2466,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2478,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2491,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -2428,7 +2514,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2526,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2539,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2512,7 +2598,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2610,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2623,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -2594,7 +2680,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2692,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2705,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -2696,7 +2782,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2794,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2807,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -2810,7 +2896,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2908,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2921,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2883,7 +2969,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2981,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2994,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2937,7 +3023,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3035,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3048,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2996,7 +3082,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3094,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3107,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -3054,7 +3140,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3152,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3165,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -3156,7 +3242,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3254,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3267,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3209,7 +3295,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xb3\b\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xaf\t\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -3234,6 +3320,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
+	"\vwatch_query\x18F \x01(\v2\x1b.splitkv.peer.v1.WatchQueryR\n" +
+	"watchQuery\x12<\n" +
+	"\vwatch_reply\x18G \x01(\v2\x1b.splitkv.peer.v1.WatchReplyR\n" +
+	"watchReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +
 	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"E\n" +
 	"\vMemberEpoch\x12\x17\n" +
@@ -3242,7 +3332,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xca\x06\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\x8e\a\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3258,7 +3348,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vcommit_hint\x18\x10 \x01(\v2\x1b.splitkv.peer.v1.CommitHintR\n" +
 	"commitHint\x12I\n" +
 	"\x10read_index_query\x18F \x01(\v2\x1f.splitkv.peer.v1.ReadIndexQueryR\x0ereadIndexQuery\x12I\n" +
-	"\x10read_index_reply\x18G \x01(\v2\x1f.splitkv.peer.v1.ReadIndexReplyR\x0ereadIndexReply\x12E\n" +
+	"\x10read_index_reply\x18G \x01(\v2\x1f.splitkv.peer.v1.ReadIndexReplyR\x0ereadIndexReply\x12B\n" +
+	"\rwatch_renewal\x18H \x01(\v2\x1d.splitkv.peer.v1.WatchRenewalR\fwatchRenewal\x12E\n" +
 	"\x0eentry_checksum\x18d \x01(\v2\x1e.splitkv.peer.v1.EntryChecksumR\rentryChecksum\x12\x1f\n" +
 	"\vis_conflict\x18e \x01(\bR\n" +
 	"isConflict\"x\n" +
@@ -3266,7 +3357,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\" \n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"U\n" +
+	"\fWatchRenewal\x12\x1d\n" +
+	"\n" +
+	"adds_range\x18\x01 \x01(\bR\taddsRange\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\" \n" +
 	"\x0eReadIndexQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"t\n" +
 	"\x0eReadIndexReply\x12\x0e\n" +
@@ -3519,7 +3615,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -3528,105 +3624,111 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),          // 4: splitkv.peer.v1.MessageBatch
 	(*ReplicaMessage)(nil),        // 5: splitkv.peer.v1.ReplicaMessage
 	(*EntryChecksum)(nil),         // 6: splitkv.peer.v1.EntryChecksum
-	(*ReadIndexQuery)(nil),        // 7: splitkv.peer.v1.ReadIndexQuery
-	(*ReadIndexReply)(nil),        // 8: splitkv.peer.v1.ReadIndexReply
-	(*CommitHint)(nil),            // 9: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 10: splitkv.peer.v1.Raft
-	(*MemberHold)(nil),            // 11: splitkv.peer.v1.MemberHold
-	(*Entry)(nil),                 // 12: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 13: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 14: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 15: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 16: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 17: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 18: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 19: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 20: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 21: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 22: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 23: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 24: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 25: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 26: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 27: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 28: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 29: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 30: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 31: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 32: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 33: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 34: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 35: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 36: splitkv.peer.v1.TxnCommit
-	(*v1.SplitProgress)(nil),      // 37: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 38: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 39: splitkv.v1.Request
-	(*v1.Response)(nil),           // 40: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 41: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 42: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 43: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 44: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 45: splitkv.v1.GetNodeResponse
+	(*WatchRenewal)(nil),          // 7: splitkv.peer.v1.WatchRenewal
+	(*ReadIndexQuery)(nil),        // 8: splitkv.peer.v1.ReadIndexQuery
+	(*ReadIndexReply)(nil),        // 9: splitkv.peer.v1.ReadIndexReply
+	(*CommitHint)(nil),            // 10: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 11: splitkv.peer.v1.Raft
+	(*MemberHold)(nil),            // 12: splitkv.peer.v1.MemberHold
+	(*Entry)(nil),                 // 13: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 14: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 15: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 16: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 17: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 18: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 19: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 20: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 21: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 22: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 23: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 24: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 25: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 26: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 27: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 28: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 29: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 30: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 31: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 32: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 33: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 34: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 35: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 36: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 37: splitkv.peer.v1.TxnCommit
+	(*WatchQuery)(nil),            // 38: splitkv.peer.v1.WatchQuery
+	(*WatchReply)(nil),            // 39: splitkv.peer.v1.WatchReply
+	(*v1.SplitProgress)(nil),      // 40: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 41: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 42: splitkv.v1.Request
+	(*v1.Response)(nil),           // 43: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 44: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 45: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 46: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 47: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 48: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
-	19, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	20, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
 	5,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	19, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	16, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	16, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	35, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	22, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	23, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	29, // 9: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	2,  // 10: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	10, // 11: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	13, // 12: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	14, // 13: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	15, // 14: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	18, // 15: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	31, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	17, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	9,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	7,  // 19: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
-	8,  // 20: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
-	6,  // 21: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	12, // 22: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	11, // 23: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	37, // 24: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	38, // 25: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	38, // 26: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	38, // 27: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 28: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	20, // 29: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	21, // 30: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	39, // 31: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	25, // 32: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	24, // 33: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	40, // 34: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	28, // 35: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	24, // 36: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	26, // 37: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	41, // 38: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	27, // 39: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	42, // 40: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	43, // 41: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	44, // 42: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	45, // 43: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	30, // 44: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	33, // 45: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	33, // 46: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	34, // 47: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	38, // 48: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	32, // 49: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 50: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	43, // 51: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	36, // 52: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	20, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	17, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	17, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	36, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	23, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	24, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	38, // 9: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
+	39, // 10: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
+	30, // 11: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	2,  // 12: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	11, // 13: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	14, // 14: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	15, // 15: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	16, // 16: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	19, // 17: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	32, // 18: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	18, // 19: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	10, // 20: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	8,  // 21: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	9,  // 22: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	7,  // 23: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
+	6,  // 24: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	13, // 25: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	12, // 26: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	40, // 27: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	41, // 28: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	41, // 29: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	41, // 30: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 31: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	21, // 32: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	22, // 33: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	42, // 34: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	26, // 35: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	25, // 36: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	43, // 37: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	29, // 38: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	25, // 39: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	27, // 40: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	44, // 41: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	28, // 42: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	45, // 43: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	46, // 44: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	47, // 45: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	48, // 46: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	31, // 47: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	34, // 48: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	34, // 49: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	35, // 50: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	41, // 51: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	33, // 52: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 53: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	46, // 54: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	37, // 55: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3634,7 +3736,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_protocol_peerpb_watch_proto_init()
+	file_internal_protocol_peerpb_peer_proto_msgTypes[24].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -3650,7 +3753,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -225,7 +225,8 @@ type Applied struct {
 	// No row expires after this time; zero if no row has had a TTL.
 	LatestExpiryMicros int64 `protobuf:"varint,7,opt,name=latest_expiry_micros,json=latestExpiryMicros,proto3" json:"latest_expiry_micros,omitempty"`
 	// The encoded TxnChanges that build the table of locks and decisions.
-	TxnTable      []byte `protobuf:"bytes,50,opt,name=txn_table,json=txnTable,proto3" json:"txn_table,omitempty"`
+	TxnTable      []byte      `protobuf:"bytes,50,opt,name=txn_table,json=txnTable,proto3" json:"txn_table,omitempty"`
+	WatchLease    *WatchLease `protobuf:"bytes,70,opt,name=watch_lease,json=watchLease,proto3" json:"watch_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +313,13 @@ func (x *Applied) GetLatestExpiryMicros() int64 {
 func (x *Applied) GetTxnTable() []byte {
 	if x != nil {
 		return x.TxnTable
+	}
+	return nil
+}
+
+func (x *Applied) GetWatchLease() *WatchLease {
+	if x != nil {
+		return x.WatchLease
 	}
 	return nil
 }
@@ -729,6 +737,7 @@ type Control struct {
 	//	*Control_ChecksumId
 	//	*Control_Membership
 	//	*Control_SetCopyRate
+	//	*Control_WatchLease
 	Command       isControl_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -825,6 +834,15 @@ func (x *Control) GetSetCopyRate() *v1.SetCopyRateRequest {
 	return nil
 }
 
+func (x *Control) GetWatchLease() *WatchLease {
+	if x != nil {
+		if x, ok := x.Command.(*Control_WatchLease); ok {
+			return x.WatchLease
+		}
+	}
+	return nil
+}
+
 type isControl_Command interface {
 	isControl_Command()
 }
@@ -856,6 +874,10 @@ type Control_SetCopyRate struct {
 	SetCopyRate *v1.SetCopyRateRequest `protobuf:"bytes,10,opt,name=set_copy_rate,json=setCopyRate,proto3,oneof"`
 }
 
+type Control_WatchLease struct {
+	WatchLease *WatchLease `protobuf:"bytes,70,opt,name=watch_lease,json=watchLease,proto3,oneof"`
+}
+
 func (*Control_SplitBegin) isControl_Command() {}
 
 func (*Control_SplitCommit) isControl_Command() {}
@@ -867,6 +889,8 @@ func (*Control_ChecksumId) isControl_Command() {}
 func (*Control_Membership) isControl_Command() {}
 
 func (*Control_SetCopyRate) isControl_Command() {}
+
+func (*Control_WatchLease) isControl_Command() {}
 
 type SplitCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1014,6 +1038,8 @@ type Catalog struct {
 	MissedCutoverEpoch uint64 `protobuf:"fixed64,10,opt,name=missed_cutover_epoch,json=missedCutoverEpoch,proto3" json:"missed_cutover_epoch,omitempty"`
 	// Earlier releases ignore it.
 	Damage Catalog_Damage `protobuf:"varint,11,opt,name=damage,proto3,enum=splitkv.state.v1.Catalog_Damage" json:"damage,omitempty"`
+	// For a tombstone whose log has not been cleared.
+	RetainedLog *RetainedLog `protobuf:"bytes,70,opt,name=retained_log,json=retainedLog,proto3" json:"retained_log,omitempty"`
 	// The last term in which the replica led.
 	LedTerm       uint64 `protobuf:"varint,100,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1125,6 +1151,13 @@ func (x *Catalog) GetDamage() Catalog_Damage {
 		return x.Damage
 	}
 	return Catalog_DAMAGE_UNSPECIFIED
+}
+
+func (x *Catalog) GetRetainedLog() *RetainedLog {
+	if x != nil {
+		return x.RetainedLog
+	}
+	return nil
 }
 
 func (x *Catalog) GetLedTerm() uint64 {
@@ -1400,7 +1433,7 @@ var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xa9\x02\n" +
+	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\xe8\x02\n" +
 	"\aApplied\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x12\n" +
@@ -1410,7 +1443,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vretry_table\x18\x06 \x01(\fR\n" +
 	"retryTable\x120\n" +
 	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\x12\x1b\n" +
-	"\ttxn_table\x182 \x01(\fR\btxnTable\"C\n" +
+	"\ttxn_table\x182 \x01(\fR\btxnTable\x12=\n" +
+	"\vwatch_lease\x18F \x01(\v2\x1c.splitkv.state.v1.WatchLeaseR\n" +
+	"watchLease\"C\n" +
 	"\n" +
 	"TxnChanges\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xed\x01\n" +
@@ -1446,7 +1481,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vTxnDecision\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
 	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
-	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\xed\x02\n" +
+	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\xae\x03\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -1459,7 +1494,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x11.splitkv.v1.ShardH\x00R\n" +
 	"membership\x12D\n" +
 	"\rset_copy_rate\x18\n" +
-	" \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\t\n" +
+	" \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRate\x12?\n" +
+	"\vwatch_lease\x18F \x01(\v2\x1c.splitkv.state.v1.WatchLeaseH\x00R\n" +
+	"watchLeaseB\t\n" +
 	"\acommand\"\xc2\x01\n" +
 	"\vSplitCommit\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
@@ -1469,7 +1506,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf5\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb7\x06\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -1485,7 +1522,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x120\n" +
 	"\x14missed_cutover_epoch\x18\n" +
 	" \x01(\x06R\x12missedCutoverEpoch\x128\n" +
-	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\x12\x19\n" +
+	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\x12@\n" +
+	"\fretained_log\x18F \x01(\v2\x1d.splitkv.state.v1.RetainedLogR\vretainedLog\x12\x19\n" +
 	"\bled_term\x18d \x01(\x04R\aledTerm\"\xa8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -1562,38 +1600,43 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*PeerEpoch)(nil),             // 16: splitkv.state.v1.PeerEpoch
 	(*v1.Shard)(nil),              // 17: splitkv.v1.Shard
 	(*v1.Split)(nil),              // 18: splitkv.v1.Split
-	(*v1.TxnAttempt)(nil),         // 19: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 20: splitkv.v1.TxnParticipant
-	(*v1.SetCopyRateRequest)(nil), // 21: splitkv.v1.SetCopyRateRequest
+	(*WatchLease)(nil),            // 19: splitkv.state.v1.WatchLease
+	(*v1.TxnAttempt)(nil),         // 20: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 21: splitkv.v1.TxnParticipant
+	(*v1.SetCopyRateRequest)(nil), // 22: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 23: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	17, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
 	18, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	5,  // 2: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
-	7,  // 3: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
-	6,  // 4: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
-	9,  // 5: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
-	6,  // 6: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	19, // 7: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
-	8,  // 8: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 9: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	19, // 10: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	20, // 11: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	18, // 12: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	11, // 13: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	12, // 14: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	17, // 15: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	21, // 16: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	1,  // 17: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	17, // 18: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 19: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	16, // 20: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	15, // 21: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	5,  // 3: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
+	7,  // 4: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
+	6,  // 5: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
+	9,  // 6: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
+	6,  // 7: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
+	20, // 8: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	8,  // 9: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 10: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	20, // 11: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	21, // 12: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	18, // 13: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	11, // 14: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	12, // 15: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	17, // 16: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	22, // 17: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	19, // 18: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	1,  // 19: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	17, // 20: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 21: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	23, // 22: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
+	16, // 23: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	15, // 24: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -1601,6 +1644,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 	if File_internal_protocol_statepb_state_proto != nil {
 		return
 	}
+	file_internal_protocol_statepb_watch_proto_init()
 	file_internal_protocol_statepb_state_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_protocol_statepb_state_proto_msgTypes[7].OneofWrappers = []any{
 		(*Control_SplitBegin)(nil),
@@ -1609,6 +1653,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 		(*Control_ChecksumId)(nil),
 		(*Control_Membership)(nil),
 		(*Control_SetCopyRate)(nil),
+		(*Control_WatchLease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -31,6 +31,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.Term = m.Term
 	r.LastVersion = m.LastVersion
 	r.LatestExpiryMicros = m.LatestExpiryMicros
+	r.WatchLease = m.WatchLease.CloneVT()
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -327,6 +328,15 @@ func (m *Control_SetCopyRate) CloneVT() isControl_Command {
 	return r
 }
 
+func (m *Control_WatchLease) CloneVT() isControl_Command {
+	if m == nil {
+		return (*Control_WatchLease)(nil)
+	}
+	r := new(Control_WatchLease)
+	r.WatchLease = m.WatchLease.CloneVT()
+	return r
+}
+
 func (m *SplitCommit) CloneVT() *SplitCommit {
 	if m == nil {
 		return (*SplitCommit)(nil)
@@ -384,6 +394,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.RecoveredThroughIndex = m.RecoveredThroughIndex
 	r.MissedCutoverEpoch = m.MissedCutoverEpoch
 	r.Damage = m.Damage
+	r.RetainedLog = m.RetainedLog.CloneVT()
 	r.LedTerm = m.LedTerm
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
@@ -521,6 +532,9 @@ func (this *Applied) EqualVT(that *Applied) bool {
 		return false
 	}
 	if string(this.TxnTable) != string(that.TxnTable) {
+		return false
+	}
+	if !this.WatchLease.EqualVT(that.WatchLease) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -931,6 +945,31 @@ func (this *Control_SetCopyRate) EqualVT(thatIface isControl_Command) bool {
 	return true
 }
 
+func (this *Control_WatchLease) EqualVT(thatIface isControl_Command) bool {
+	that, ok := thatIface.(*Control_WatchLease)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.WatchLease, that.WatchLease; p != q {
+		if p == nil {
+			p = &WatchLease{}
+		}
+		if q == nil {
+			q = &WatchLease{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SplitCommit) EqualVT(that *SplitCommit) bool {
 	if this == that {
 		return true
@@ -1028,6 +1067,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		return false
 	}
 	if this.Damage != that.Damage {
+		return false
+	}
+	if !this.RetainedLog.EqualVT(that.RetainedLog) {
 		return false
 	}
 	if this.LedTerm != that.LedTerm {
@@ -1202,6 +1244,18 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WatchLease != nil {
+		size, err := m.WatchLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.TxnTable) > 0 {
 		i -= len(m.TxnTable)
@@ -1875,6 +1929,27 @@ func (m *Control_SetCopyRate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Control_WatchLease) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_WatchLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WatchLease != nil {
+		size, err := m.WatchLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SplitCommit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2024,6 +2099,18 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RetainedLog != nil {
+		size, err := m.RetainedLog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Damage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Damage))
@@ -2372,6 +2459,10 @@ func (m *Applied) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WatchLease != nil {
+		l = m.WatchLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2638,6 +2729,18 @@ func (m *Control_SetCopyRate) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Control_WatchLease) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WatchLease != nil {
+		l = m.WatchLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *SplitCommit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2727,6 +2830,10 @@ func (m *Catalog) SizeVT() (n int) {
 	}
 	if m.Damage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Damage))
+	}
+	if m.RetainedLog != nil {
+		l = m.RetainedLog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LedTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedTerm))
@@ -3086,6 +3193,42 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			m.TxnTable = append(m.TxnTable[:0], dAtA[iNdEx:postIndex]...)
 			if m.TxnTable == nil {
 				m.TxnTable = []byte{}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WatchLease == nil {
+				m.WatchLease = &WatchLease{}
+			}
+			if err := m.WatchLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4333,6 +4476,47 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				m.Command = &Control_SetCopyRate{SetCopyRate: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_WatchLease); ok {
+				if err := oneof.WatchLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WatchLease{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &Control_WatchLease{WatchLease: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4909,6 +5093,42 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetainedLog == nil {
+				m.RetainedLog = &RetainedLog{}
+			}
+			if err := m.RetainedLog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
@@ -5722,6 +5942,42 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TxnTable = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WatchLease == nil {
+				m.WatchLease = &WatchLease{}
+			}
+			if err := m.WatchLease.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6959,6 +7215,47 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &Control_SetCopyRate{SetCopyRate: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_WatchLease); ok {
+				if err := oneof.WatchLease.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WatchLease{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &Control_WatchLease{WatchLease: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7543,6 +7840,42 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetainedLog == nil {
+				m.RetainedLog = &RetainedLog{}
+			}
+			if err := m.RetainedLog.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)

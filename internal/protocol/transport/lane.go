@@ -44,7 +44,7 @@ func getLaneKind(message *peerpb.Message) laneKind {
 		return controlLane
 	case message.Forward.GetCommand() != nil || message.ForwardReply.GetResult() != nil:
 		return controlLane // A command may be what ends a flood of requests.
-	case message.Forward != nil || message.ForwardReply != nil:
+	case message.Forward != nil || message.ForwardReply != nil || message.WatchQuery != nil || message.WatchReply != nil:
 		return requestLane
 	default:
 		return bulkLane

@@ -19,6 +19,8 @@ const (
 	effectHasExpiry
 	effectHasExpiryDelta
 	effectHasValueLength
+	// effectIsExpiry deletes the key, whose record had expired with the effect's fields. It needs ids.FeatureWatch.
+	effectIsExpiry
 	effectFlagLimit
 )
 
@@ -66,16 +68,16 @@ func (c *effectCoder) appendEffect(buffer, storeKey []byte, r record) []byte {
 }
 
 // readEffect leaves the effect's key in c.key.
-func (c *effectCoder) readEffect(d *decoder) record {
+func (c *effectCoder) readEffect(d *decoder) (_ record, isExpiry bool) {
 	flags, sharedCount := d.readUvarint(), d.readUvarint()
 	if flags >= effectFlagLimit || sharedCount > uint64(len(c.key)) {
 		d.fail()
-		return record{}
+		return record{}, false
 	}
 	c.key = append(c.key[:sharedCount], d.readBytes(d.readUvarint())...)
 	switch {
 	case flags&effectIsDeletion != 0:
-		return record{}
+		return record{}, false
 	case flags&effectHasNextVersion != 0:
 		c.version++
 	case flags&effectHasVersionDelta != 0:
@@ -91,14 +93,17 @@ func (c *effectCoder) readEffect(d *decoder) record {
 	if flags&effectHasExpiry != 0 {
 		r.expiry = c.expiry
 	}
-	return r
+	return r, flags&effectIsExpiry != 0
 }
 
 // expandEffects appends the effects of format 2 to buffer, in format 1.
 func expandEffects(buffer, compact []byte) ([]byte, error) {
 	d, coder := decoder{data: compact}, effectCoder{}
 	for len(d.data) > 0 {
-		r := coder.readEffect(&d)
+		r, isExpiry := coder.readEffect(&d)
+		if isExpiry {
+			r = record{}
+		}
 		if buffer = appendStoredEffect(buffer, coder.key, r); len(buffer) > maxExpandedBytes {
 			d.fail()
 		}

@@ -47,6 +47,8 @@ type Base struct {
 	Txns    *txntable.Table
 	// RetryPool is charged for all retry tables of the node. It may be nil.
 	RetryPool *budget.Pool
+	// OnExpiringRecord, if set, learns of each record with a TTL that the Evaluator writes, and when to check it.
+	OnExpiringRecord func(userKey []byte, expiry ids.Timestamp)
 }
 
 // Evaluator builds one leader's log entries, in order. Its state assumes that
@@ -69,6 +71,7 @@ type Evaluator struct {
 	fenceVersion ids.Version
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
+	onExpiringRecord     func(userKey []byte, expiry ids.Timestamp)
 
 	// The entry being built.
 	entry   entryBuilder
@@ -98,6 +101,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
 		inlineValueLimiter:   rate.NewLimiter(conflictValueBytesPerSecond, inlineValueBurstBytes),
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
+		onExpiringRecord:     base.OnExpiringRecord,
 		fenceVersion:         base.LastVersion,
 		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
 	}
@@ -164,7 +168,9 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 			return nil
 		}
 	}
-	if err := e.evaluateOperation(write, response); err != nil {
+	if !e.logReplacedExpiries(write) {
+		response.Failure = staleExpiries
+	} else if err := e.evaluateOperation(write, response); err != nil {
 		return err
 	}
 	if response.Failure != nil && isPostponed(response.Failure) {
@@ -186,7 +192,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 
 // isPostponed reports whether the write may succeed later, so that failure must not be stored as its result.
 func isPostponed(failure *pb.Failure) bool {
-	return failure == staleOperands || failure == attemptAborted || failure == txnTableFull || failure.IsLocked()
+	return failure == staleOperands || failure == staleExpiries || failure == attemptAborted || failure == txnTableFull || failure.IsLocked()
 }
 
 func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error {
@@ -359,6 +365,9 @@ func (e *Evaluator) putRecord(userKey hashedKey, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey.key)
 	e.entry.addEffect(e.storeKey, r)
 	e.records.put(e.index, userKey, r)
+	if r.expiry != 0 && e.onExpiringRecord != nil {
+		e.onExpiringRecord(userKey.key, r.expiry)
+	}
 	e.conflictValues.creditBytes += float64(len(r.value))
 }
 

@@ -34,6 +34,8 @@ type Write struct {
 	droppedBytes map[int]int
 	// idempotency is the row of an idempotency key, the receipt of a load session, or nil.
 	idempotency *idempotencyRow
+	// watched has the records in watched ranges that the write may replace.
+	watched []watchedRecord
 	// changesTTL spares EstimateCopiedBytes the cache misses of a look at the mutations.
 	changesTTL bool
 }

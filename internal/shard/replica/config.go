@@ -24,6 +24,8 @@ type Config struct {
 	RetireTimeout time.Duration
 	// SweepInterval is the least time between two purges of expired rows.
 	SweepInterval time.Duration
+	// WatchRetention is how long a watch's cursor stays valid, unless the log reaches a limit.
+	WatchRetention time.Duration
 }
 
 // WithDefaults fills in the zero fields.
@@ -38,6 +40,7 @@ func (c Config) WithDefaults() Config {
 		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
 		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),
 		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
+		WatchRetention:         cmp.Or(c.WatchRetention, time.Hour),
 		// 16 replicas with 2,000 writes/s each log about 34 GiB an hour. A start reads the whole log.
 		LogHoldBytes: cmp.Or(c.LogHoldBytes, 48<<30),
 	}

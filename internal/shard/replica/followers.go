@@ -64,6 +64,8 @@ type follower struct {
 	mayLackEntries bool
 	// settledIndex is the end of the log when it was last current as the heartbeats were suspended.
 	settledIndex ids.Index
+	// Until watchedUntil, it serves watches, and so hears of each commit at once.
+	watchedUntil time.Duration
 	// nextProbeTime is when a heartbeat response may next cause a probe.
 	nextProbeTime time.Duration
 

@@ -84,7 +84,7 @@ func (h *heartbeats) permitMessage(message *raftpb.Message) bool {
 	case raftpb.MsgApp:
 		// An empty append at the log's end carries the commit index, or checks for a lost entry.
 		if len(message.Entries) == 0 && ids.Index(message.GetIndex())+1 >= l.group.lastIndex &&
-			(l.writes.isEntryImminent() || !state.mayLackEntries && !h.needsEveryMessage(id)) {
+			(l.writes.isEntryImminent() || !state.mayLackEntries && !h.needsEveryMessage(id) && l.now >= state.watchedUntil) {
 			return false
 		}
 		state.mayLackEntries = false

@@ -46,6 +46,8 @@ type leader struct {
 	stall       leadership.StallDetector
 	load        loadMonitor
 	sweeper     sweeper
+	lease       leaseKeeper
+	expiries    expiryLogger
 }
 
 // control is an entry that carries a command in place of effects.
@@ -66,6 +68,8 @@ func newLeader(r *Replica) *leader {
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
 	l.load = newLoadMonitor(l)
 	l.createQueues()
+	l.lease, l.expiries = leaseKeeper{leader: l}, expiryLogger{leader: l, account: r.shared.Budget.ExpiryIndexes.NewAccount()}
+	l.expiries.chargeIndex()
 	l.heartbeats = heartbeats{leader: l, controlIndex: r.group.lastIndex}
 	l.writes.versions = r.shared.Versions.NewNamespace()
 	r.shared.Counters.TermsLed.Add(1)
@@ -89,6 +93,7 @@ func newLeader(r *Replica) *leader {
 		}
 		a.queue.Post(func() {
 			base := a.startEvaluation(l.writes.versions)
+			base.OnExpiringRecord = l.expiries.addWrittenRecord
 			r.post(func() {
 				l.writes.Start(l.term, base)
 				l.holds.set(holdEarlierTerms, false)
@@ -136,8 +141,10 @@ func (l *leader) advancePipelines() {
 		l.writes.rerouteUnevaluated()
 	} else {
 		l.clockGate.startTimeCheck()
+		l.lease.advance()
 		l.proposeControl()
 		l.writes.proposeAndFetch()
+		l.expiries.advance()
 	}
 	l.updateShedder()
 	l.reads.advanceRounds()
@@ -256,6 +263,7 @@ func (l *leader) close() {
 	l.clockGate.rerouteAll()
 	l.writes.close()
 	l.reads.close()
+	l.expiries.account.Close()
 	l.followers.close()
 	l.transfer.finish(errNotLeader)
 	for _, pending := range l.controls {

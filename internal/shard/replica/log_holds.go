@@ -7,6 +7,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/changefeed"
 	"github.com/finchline/splitkv/internal/shard/retention"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
@@ -17,7 +18,8 @@ import (
 type logHolds struct {
 	retention.Holds
 	// lagging is the leader's latest list of those members. The slice is immutable.
-	lagging []*peerpb.MemberHold
+	lagging     []*peerpb.MemberHold
+	watchWindow retention.Window
 }
 
 // newLogHolds keeps the whole log for every other member, until a leader tells which of them lag.
@@ -44,6 +46,7 @@ func (r *Replica) ReleaseLog(request retention.Request, isOverLimit bool) {
 			return
 		}
 		r.renewMemberHolds()
+		r.renewWatchHold(request.ForcedThrough)
 		request.Through = min(request.Through, r.getDurableIndex())
 		through, drops := r.logHolds.Release(request, r.group.log, max(r.applied.store.EstimateLiveBytes(), currentLagBytes))
 		r.isLogHeld.Store(through < request.Through)
@@ -59,7 +62,7 @@ func (r *Replica) ReleaseLog(request retention.Request, isOverLimit bool) {
 // IsLogHeld reports whether a hold limited the last truncation.
 func (r *Replica) IsLogHeld() bool { return r.isLogHeld.Load() }
 
-// reportDroppedHold tells the operator. A member learns of it from the snapshot that Raft then sends.
+// reportDroppedHold tells the operator. A member learns of it from the snapshot that Raft then sends, and a watch from an error.
 func (r *Replica) reportDroppedHold(drop retention.Drop) {
 	if drop.Reason != retention.ReasonTruncated { // The drop that allowed that truncation was reported.
 		r.shared.Counters.DroppedLogHolds.Add(1)
@@ -81,6 +84,18 @@ func (r *Replica) renewMemberHolds() {
 			})
 		}
 	}
+}
+
+// renewWatchHold keeps the entries of the last Config.WatchRetention. At the node's limit it gives up only the oldest, through forced.
+func (r *Replica) renewWatchHold(forced ids.Index) {
+	owner, lease := retention.Owner{Kind: retention.KindWatch}, r.applied.WatchLease
+	if len(changefeed.ListRanges(lease, r.applied.Shard.Range())) == 0 {
+		r.logHolds.Remove(owner)
+		return
+	}
+	aged := r.logHolds.watchWindow.Advance(r.applied.Entry.Index, r.shared.Runtime.Elapsed(), r.shared.Config.WatchRetention)
+	first, _ := r.group.log.FirstIndex()
+	r.logHolds.Put(retention.Hold{Owner: owner, After: max(ids.Index(lease.SinceIndex), ids.Index(first-1), aged, forced)})
 }
 
 // listHolds describes the entries that the followers need.

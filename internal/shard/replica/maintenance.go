@@ -24,8 +24,10 @@ func (r *Replica) Maintain() {
 		r.applier.queue.Post(r.applier.flushExpiredResults)
 		r.expiredRows.update(r.applied.store, r.shared.Runtime.Now())
 		r.applied.store.CollectGarbage(func() { r.applier.queue.Post(r.applier.flush) })
+		r.renewWatchHold(0)
 		if r.leader != nil {
 			r.leader.sweeper.maintain()
+			r.leader.lease.maintain()
 			r.leader.load.considerSize()
 			if r.quiescent.Load() && r.applied.retryBytes > idleRetryBytes {
 				r.wake()

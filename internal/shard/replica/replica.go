@@ -69,6 +69,7 @@ type Replica struct {
 	seeder         seeder
 	logHolds       logHolds
 	learnerAppends learnerAppends
+	watches        watchQueries
 	followerReads  *followerReads // nil until the first
 	leader         *leader        // nil unless leading
 	closed         bool
@@ -107,7 +108,7 @@ func Start(shared *Shared, options Options) *Replica {
 	if options.FirstLeader != 0 && r.applied.Split != nil {
 		r.cutoverEntry = r.applied.Entry
 	}
-	r.queue = env.NewBatchQueue(shared.Runtime, r.processBatch)
+	r.queue, r.watches.replica = env.NewBatchQueue(shared.Runtime, r.processBatch), r
 	view := &View{Shard: r.applied.Shard, Split: r.applied.Split}
 	if record.Recovering {
 		view.RecoveryReason = fmt.Sprintf("the disk of node %d may be out of date", shared.NodeID)
@@ -191,6 +192,9 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 			r.leader.reads.answerReadIndexQuery(sender, message.ReadIndexQuery)
 		case message.ReadIndexReply != nil && r.followerReads != nil:
 			r.followerReads.receiveReply(message.ReadIndexReply)
+		case message.WatchRenewal != nil && r.leader != nil:
+			r.leader.followers.get(sender).watchedUntil = r.shared.Runtime.Elapsed() + WatchQueryTimeout
+			r.leader.lease.receiveRenewal(message.WatchRenewal)
 		case message.Wake != nil:
 			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:
@@ -284,6 +288,7 @@ func (r *Replica) processBatch() {
 		if r.followerReads != nil {
 			r.followerReads.advanceRounds()
 		}
+		r.watches.advance()
 		if !r.group.raft.HasOutput() {
 			return
 		}
@@ -373,6 +378,7 @@ func (r *Replica) Close(discard bool, done func()) {
 		}
 		r.group.discardEntries()
 		r.seeder.cancelTransfers()
+		r.watches.close()
 		r.applier.close(discard, done)
 	})
 }

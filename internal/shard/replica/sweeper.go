@@ -105,10 +105,11 @@ func (s *sweeper) step() {
 		s.scheduleStepAfter(maxSweepStepInterval)
 		return
 	}
-	f, span := &fetch{}, s.spans[0]
+	f, span, watched := &fetch{}, s.spans[0], l.lease.getWatchedRanges()
 	l.writes.startFetch(f, 0, func(source kv.RowSource, logTime ids.Timestamp) (err error) {
 		var rest *keys.Span
 		f.Expired, rest, err = kv.FindExpired(source, span, logTime, sweepStepBytes)
+		f.Expired = kv.ExcludeWatched(f.Expired, watched)
 		l.replica.post(func() {
 			if err != nil { // sweptTime already counts the span as purged
 				s.scheduleStepAfter(MaintenanceInterval)
@@ -122,5 +123,5 @@ func (s *sweeper) step() {
 			s.scheduleStep()
 		})
 		return err
-	})
+	}, func() {})
 }

@@ -99,20 +99,26 @@ func (w *writePipeline) startFetches() {
 			continue
 		}
 		f := &fetch{Calls: calls, IsLarge: isLarge, Arrival: calls[0].GetDeadline().Arrival}
+		watched := l.lease.getWatchedRanges()
 		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
 				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call)}
 				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
-			count, rowBytes, err := kv.Fetch(source, kv.CachedVersions{Namespace: w.versions, LogTime: logTime}, writes)
-			f.Writes, f.RowBytes = writes[:count], rowBytes
+			cached := kv.CachedVersions{Namespace: w.versions, LogTime: logTime}
+			count, rowBytes, err := kv.Fetch(source, cached, writes)
+			if err == nil && len(watched) > 0 {
+				count, f.RowBytes, err = kv.FetchWatched(source, cached, watched, writes[:count])
+			}
+			f.Writes, f.RowBytes = writes[:count], f.RowBytes+rowBytes
 			return err
-		})
+		}, func() {})
 	}
 }
 
-func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSource, logTime ids.Timestamp) error) {
+// startFetch runs read in another task, and then onFetched on the Raft queue, even if it failed.
+func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSource, logTime ids.Timestamp) error, onFetched func()) {
 	l, r := w.leader, w.leader.replica
 	store, isFirst := r.applied.store, !w.HasRunningFetches()
 	w.BeginFetch(f, size, r.applied.Entry.Index, l.now)
@@ -128,6 +134,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 		r.shared.Runtime.HitFailpoint("fetch.after")
 		r.queue.Post(func() {
 			w.lastFetchBytes = source.copiedBytes
+			onFetched()
 			switch {
 			case err != nil:
 				r.handleStoreError(err)

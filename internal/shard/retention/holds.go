@@ -22,8 +22,12 @@ type Owner struct {
 // Kind is a kind of owner.
 type Kind string
 
-// KindMember is a member of the shard that has yet to receive entries.
-const KindMember Kind = "member"
+const (
+	// KindMember is a member of the shard that has yet to receive entries.
+	KindMember Kind = "member"
+	// KindWatch stands for all watches that may resume. No copy of the shard can replace their entries.
+	KindWatch Kind = "watch"
+)
 
 // Reason says why a hold was dropped.
 type Reason string
@@ -85,7 +89,7 @@ func (h *Holds) RemoveKind(kind Kind) {
 }
 
 // Release returns the index through which log may be truncated, and the holds that it dropped for that.
-// A hold keeps at most copyBytes, beyond which its owner is better served by a copy of the shard.
+// A member's hold keeps at most copyBytes, beyond which it is better served by a copy of the shard.
 func (h *Holds) Release(request Request, log Log, copyBytes int64) (through ids.Index, drops []Drop) {
 	first, _ := log.FirstIndex() // cannot fail
 	through = request.Through
@@ -98,7 +102,7 @@ func (h *Holds) Release(request Request, log Log, copyBytes int64) (through ids.
 			reason = ReasonTruncated
 		case request.IsDiskLow:
 			reason = ReasonDiskLow
-		case log.BytesAfter(hold.After) > copyBytes:
+		case hold.Owner.Kind != KindWatch && log.BytesAfter(hold.After) > copyBytes:
 			reason = ReasonHoldLimit
 		case hold.After < request.ForcedThrough && !hold.IsUrgent:
 			reason = ReasonLogLimit

@@ -3,6 +3,7 @@ package retention
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +74,13 @@ func TestPlanFollowsFreeSpaceAndIndexMemory(t *testing.T) {
 		require.Equal(t, test.holdBytes, plan.HoldBytes, name)
 		require.Equal(t, test.isOverLimit, plan.IsOverLimit, name)
 	}
+}
+
+func TestWindowReturnsAnIndexThatIsOldEnough(t *testing.T) {
+	var w Window
+	for minute := range 200 {
+		aged := int(w.Advance(ids.Index(minute), time.Duration(minute)*time.Minute, time.Hour))
+		require.True(t, aged <= max(minute-60, 0) && aged >= minute-62, "index %d at minute %d", aged, minute)
+	}
+	require.LessOrEqual(t, len(w.samples), windowSampleCount+1)
 }

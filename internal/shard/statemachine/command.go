@@ -5,6 +5,8 @@
 package statemachine
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -58,8 +60,17 @@ func (a *Applied) Advance(command *Command) Applied {
 		if command.Change != nil && control.Membership.GetGeneration() == a.Shard.Generation+1 && !reshard.IsRunning(a.Split) {
 			next.Shard = control.Membership
 		}
+	case *statepb.Control_WatchLease:
+		next.WatchLease = replaceLease(a.WatchLease, control.WatchLease, command.ID.Index)
 	default:
 		next.Split = reshard.Transition(a.Shard, a.Split, command.Control, command.ID.Index, next.LogTime)
 	}
 	return next
+}
+
+func replaceLease(current, command *statepb.WatchLease, index ids.Index) *statepb.WatchLease {
+	if len(command.GetRanges()) == 0 {
+		return nil
+	}
+	return &statepb.WatchLease{Ranges: command.Ranges, SinceIndex: cmp.Or(current.GetSinceIndex(), uint64(index)), ExpiresAtMicros: command.ExpiresAtMicros}
 }

@@ -28,6 +28,8 @@ type Applied struct {
 	Split *pb.Split
 	// Txns is immutable too, and may be nil.
 	Txns *txntable.Table
+	// WatchLease is nil unless a watch of the shard may resume.
+	WatchLease *statepb.WatchLease
 }
 
 // IsFrozen reports whether the shard has cut over to its children.
@@ -55,6 +57,7 @@ func (a *Applied) Encode(retryTable []byte) []byte {
 		LatestExpiryMicros: int64(a.LatestExpiry),
 		Split:              a.Split,
 		RetryTable:         retryTable,
+		WatchLease:         a.WatchLease,
 		TxnTable:           a.Txns.Encode(),
 	}).MarshalVT() // cannot fail
 	return data
@@ -116,6 +119,7 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 			LatestExpiry: ids.Timestamp(stored.LatestExpiryMicros),
 			Shard:        stored.Shard,
 			Split:        stored.Split,
+			WatchLease:   stored.WatchLease,
 			Txns:         txns,
 		},
 		Retries: retries,

@@ -43,6 +43,8 @@ type Fetch[C any] struct {
 	Writes   []kv.Write
 	RowBytes int
 	Expired  [][]byte
+	// Due has, in place of those, the watched records whose expiries are to be logged.
+	Due kv.DueRecords
 
 	// startIndex was applied before the fetch started. The evaluator keeps every
 	// later effect until the fetch has been evaluated.
@@ -109,9 +111,14 @@ func (p *Pipeline[C]) BeginFetch(f *Fetch[C], size int, applied ids.Index, now t
 	p.unevaluatedBytes += size
 }
 
+// HasFetchThrough reports whether a fetch is left that began while the applied index was at most index.
+func (p *Pipeline[C]) HasFetchThrough(index ids.Index) bool {
+	return len(p.fetches) > 0 && p.fetches[0].startIndex <= index
+}
+
 // FinishFetch makes f ready for evaluation, and returns the calls that it had no room for.
 func (p *Pipeline[C]) FinishFetch(f *Fetch[C]) (unfetched []C) {
-	if len(f.Writes)+len(f.Expired) == 0 {
+	if len(f.Writes)+len(f.Expired)+f.Due.Len() == 0 {
 		return p.CancelFetch(f)
 	}
 	p.markDone(f)
@@ -119,7 +126,7 @@ func (p *Pipeline[C]) FinishFetch(f *Fetch[C]) (unfetched []C) {
 	p.truncateFetch(f, len(f.Writes))
 	copiedBytes := p.reclassifyWrites(f)
 	f.size, p.unevaluatedBytes = f.size+copiedBytes, p.unevaluatedBytes+copiedBytes
-	if len(f.Writes)+len(f.Expired) == 0 {
+	if len(f.Writes)+len(f.Expired)+f.Due.Len() == 0 {
 		p.removeFetch(f)
 	}
 	return unfetched

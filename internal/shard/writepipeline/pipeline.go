@@ -200,6 +200,7 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 			break
 		}
 		p.evaluator.Purge(f.Expired)
+		p.evaluator.LogExpiries(f.Due)
 		p.removeFetch(f)
 	}
 	return next, err

@@ -135,7 +135,7 @@ func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 		hardState = raftlog.HardState{Term: start.Term}
 	}
 	hardState.Commit = start.Index
-	previous := b.Get(shard).GetShard()
+	previous, isLogRetained := b.Get(shard).GetShard(), b.Get(shard).GetRetainedLog() != nil
 	b.catalog.records[shard] = record
 	b.Edit(shard, func(record *statepb.Catalog) {
 		if previous.GetGeneration() > record.Shard.Generation {
@@ -143,7 +143,7 @@ func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 		}
 	})
 	write := raftlog.Write{Shard: shard, HardState: &hardState}
-	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term {
+	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term || isLogRetained {
 		write.Reset = &start
 	} else {
 		hardState.Commit = max(start.Index, group.HardState().Commit)

@@ -1,0 +1,72 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// changeBatch is a served reply, indexed so that each subscription finds its events without a look at the others.
+type changeBatch struct {
+	*peerpb.WatchReply
+	covered   keys.Range
+	memberIDs []uint64
+	// byKey has the positions of the events in Events, sorted by their keys.
+	byKey []int
+}
+
+func newChangeBatch(reply *peerpb.WatchReply) *changeBatch {
+	b := &changeBatch{WatchReply: reply, covered: keys.Range{Start: reply.Start, End: reply.End}, byKey: make([]int, len(reply.Events))}
+	for _, member := range reply.Shard.Replicas {
+		b.memberIDs = append(b.memberIDs, member.NodeId)
+	}
+	for index := range b.byKey {
+		b.byKey[index] = index
+	}
+	slices.SortFunc(b.byKey, func(x, y int) int { return bytes.Compare(b.Events[x].Record.Key, b.Events[y].Record.Key) })
+	return b
+}
+
+// selectEvents returns the events that follow p, in log order.
+func (b *changeBatch) selectEvents(p positions) (events []*pb.WatchEvent) {
+	within := p.getRange()
+	first, _ := slices.BinarySearchFunc(b.byKey, within.Start, func(index int, key []byte) int { return bytes.Compare(b.Events[index].Record.Key, key) })
+	var selected []int
+	for _, index := range b.byKey[first:] {
+		key := b.Events[index].Record.Key
+		if !within.Contains(key) {
+			break
+		}
+		if ids.Index(b.EventIndexes[index]) > p.findIndex(key) {
+			selected = append(selected, index)
+		}
+	}
+	slices.Sort(selected)
+	for _, index := range selected {
+		events = append(events, b.Events[index])
+	}
+	return events
+}
+
+// advancePositions moves p, in place, past the batch.
+func (b *changeBatch) advancePositions(p positions) positions {
+	for index := range p {
+		next := &p[index]
+		if next.index > ids.Index(b.ThroughIndex) {
+			continue
+		}
+		// The members that the source knows are those of a later index, unless it is current.
+		nodeIDs := b.memberIDs
+		for _, node := range next.nodeIDs {
+			if !b.IsCurrent && len(nodeIDs) < maxNodeIDs && !slices.Contains(nodeIDs, node) {
+				nodeIDs = append(slices.Clip(nodeIDs), node)
+			}
+		}
+		next.index, next.nodeIDs = ids.Index(b.ThroughIndex), nodeIDs
+	}
+	return p.coalesce()
+}

@@ -1,0 +1,199 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+const (
+	// followInterval separates the queries of a feed that is current, so that each reply serves many entries.
+	followInterval = 5 * time.Millisecond
+	// A feed leaves a replica whose latest entry is over maxSourceLag old.
+	maxSourceLag = 2 * time.Second
+	// maxNodeIDs bounds position.nodeIDs.
+	maxNodeIDs = 12
+)
+
+type feedKey struct {
+	shard ids.ShardID
+	kind  peerpb.WatchQuery_Kind
+}
+
+// feed polls for a group of subscriptions. While it exists, it has one query in flight or scheduled.
+type feed struct {
+	hub *Hub
+	feedKey
+	// subscriptions may also have some that have left, until the next query.
+	subscriptions []*subscription
+	// source is the node to ask first.
+	source ids.NodeID
+
+	// The query in flight is for the oldest position of first, and went to node at sendTime. subscriptions had earlierCount elements then.
+	query        *peerpb.WatchQuery
+	first        *subscription
+	node         ids.NodeID
+	sendTime     time.Duration
+	earlierCount int
+	cancelTimer  func()
+}
+
+func (f *feed) removeDeparted() {
+	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool { return s.feed != f })
+}
+
+func (f *feed) sendQuery() {
+	h := f.hub
+	if f.removeDeparted(); len(f.subscriptions) == 0 {
+		delete(h.feeds, f.feedKey)
+		return
+	}
+	// Followers of the log's end all need the oldest position. The others take turns.
+	if f.first = f.subscriptions[0]; f.kind == peerpb.WatchQuery_KIND_FOLLOW {
+		f.first = slices.MinFunc(f.subscriptions, func(a, b *subscription) int {
+			return cmp.Compare(a.positions.getOldest().index, b.positions.getOldest().index)
+		})
+	}
+	oldest := f.first.positions.getOldest()
+	if f.node = f.first.search.selectNode(f.listCandidates(oldest)); f.node == 0 {
+		f.endSearchPass(oldest)
+		return
+	}
+	query := &peerpb.WatchQuery{Id: h.Runtime.Uint64(), Kind: f.kind, Key: oldest.Start, AfterIndex: uint64(oldest.index)}
+	if !query.IsStart() {
+		for _, s := range f.subscriptions {
+			oldest.Range = oldest.Extend(s.positions.getRange())
+		}
+	}
+	query.Start, query.End = oldest.Start, oldest.End
+	h.queries[query.Id], f.query, f.sendTime, f.earlierCount = f, query, h.Runtime.Elapsed(), len(f.subscriptions)
+	failQuery := func() { h.ReceiveReply(&peerpb.WatchReply{Id: query.Id}) }
+	if f.cancelTimer = h.Runtime.After(h.QueryTimeout, failQuery); !h.SendQuery(f.node, query) {
+		failQuery()
+	}
+}
+
+// listCandidates returns the nodes that may have the entry after p, best first. It may repeat some, and include zeros.
+func (f *feed) listCandidates(p position) []ids.NodeID {
+	route, nodes := f.hub.Routes.Lookup(p.Start), []ids.NodeID{f.source, f.hub.Self}
+	members := route.GetShard().GetReplicas()
+	for offset := range members { // Different nodes begin with different members.
+		nodes = append(nodes, members[(int(f.hub.Self)+offset)%len(members)].NodeID())
+	}
+	for _, node := range p.nodeIDs {
+		nodes = append(nodes, ids.NodeID(node))
+	}
+	return nodes
+}
+
+func (f *feed) endSearchPass(oldest position) {
+	delay, isLost := f.first.search.endPass(f.hub.Runtime.Elapsed())
+	if isLost {
+		f.first.watcher.fail(status.Errorf(codes.OutOfRange,
+			"the cursor is too old: the changes of %v since it are no longer kept; start a new watch", oldest.Range))
+	}
+	f.rotateFirst()
+	f.hub.postAfter(delay, f.sendQuery)
+}
+
+// rotateFirst gives the other subscriptions their turns.
+func (f *feed) rotateFirst() {
+	if index := slices.Index(f.subscriptions, f.first); index >= 0 {
+		f.subscriptions = append(slices.Delete(f.subscriptions, index, index+1), f.first)
+	}
+}
+
+func (f *feed) receiveReply(reply *peerpb.WatchReply) {
+	h, now := f.hub, f.hub.Runtime.Elapsed()
+	if f.cancelTimer(); reply.Status != peerpb.WatchReply_STATUS_SERVED {
+		f.first.search.recordFailure(f.node, reply.Status, now)
+		f.sendQuery()
+		return
+	}
+	f.source, f.first.search = f.node, sourceSearch{}
+	f.applyReply(reply)
+	if f.removeDeparted(); f.kind != peerpb.WatchQuery_KIND_FOLLOW {
+		f.rotateFirst()
+	}
+	if reply.IsCurrent && f.first.feed == f && reply.Shard.ShardID() == f.shard && !f.query.IsStart() {
+		if members := reply.Shard.Replicas; h.GetClusterTime().Sub(ids.Timestamp(reply.LogTimeMicros)) > maxSourceLag {
+			f.source = members[h.Runtime.Uint64()%uint64(len(members))].NodeID()
+		}
+		if delay := f.sendTime + followInterval - now; delay > 0 {
+			h.postAfter(delay, f.sendQuery)
+			return
+		}
+	}
+	f.sendQuery()
+}
+
+// applyReply advances every subscription that reply covers.
+func (f *feed) applyReply(reply *peerpb.WatchReply) {
+	changes, subscriptions := newChangeBatch(reply), f.subscriptions
+	apply := f.applyChanges
+	if f.query.IsStart() { // The index may precede a write that was acknowledged before a later watch opened.
+		apply, subscriptions = f.applyStart, subscriptions[:f.earlierCount]
+	}
+	for _, s := range subscriptions {
+		if s.feed == f {
+			apply(s, changes)
+			s.watcher.joinSubscriptions()
+			s.watcher.respond()
+		}
+	}
+}
+
+func (f *feed) applyStart(s *subscription, changes *changeBatch) {
+	last := len(s.positions) - 1
+	unstarted := s.positions[last]
+	started := position{Range: unstarted.Intersect(changes.covered), index: ids.Index(changes.ThroughIndex), nodeIDs: changes.memberIDs}
+	if !changes.covered.Contains(unstarted.Start) || !s.watcher.addEvents(changes.selectEvents(positions{{Range: started.Range}})) {
+		return
+	}
+	if s.positions[last] = started; !started.Covers(unstarted.Range) {
+		s.positions = append(s.positions, position{Range: keys.Range{Start: started.End, End: unstarted.End}})
+		// The pages of one partition follow the log together, once all have been read.
+		if !keys.IsPartitionBoundary(started.End) {
+			return
+		}
+		s.splitAt(started.End).joinFirstFeed()
+	}
+	s.logTime = ids.Timestamp(changes.LogTimeMicros)
+	f.hub.assignFeed(s, feedKey{changes.Shard.ShardID(), peerpb.WatchQuery_KIND_CATCH_UP})
+}
+
+func (f *feed) applyChanges(s *subscription, changes *changeBatch) {
+	h, shard, through := f.hub, changes.Shard.Range(), ids.Index(changes.ThroughIndex)
+	inside := s.positions
+	if !shard.Covers(inside.getRange()) {
+		inside = inside.intersect(shard)
+	}
+	if len(inside) == 0 || !changes.covered.Covers(inside.getRange()) {
+		return
+	}
+	if index := inside.getOldest().index; index < ids.Index(f.query.AfterIndex) || index > through || !s.watcher.addEvents(changes.selectEvents(inside)) {
+		return
+	}
+	// The keys of other shards stay with this feed, for a later query.
+	if whole := s.positions.getRange(); len(shard.End) > 0 && whole.Contains(shard.End) {
+		h.assignFeed(s.splitAt(shard.End), f.feedKey)
+	}
+	if !shard.Contains(s.positions[0].Start) {
+		s = s.splitAt(shard.Start)
+	}
+	s.positions, s.logTime, s.search = changes.advancePositions(s.positions), max(s.logTime, ids.Timestamp(changes.LogTimeMicros)), sourceSearch{}
+
+	next := feedKey{changes.Shard.ShardID(), peerpb.WatchQuery_KIND_FOLLOW}
+	// A feed that waits for a later entry would leave s without the changes in between.
+	if following := h.feeds[next]; f.kind != next.kind && (!changes.IsCurrent || following != nil && following.query.GetAfterIndex() > uint64(through)) {
+		next.kind = f.kind
+	}
+	h.assignFeed(s, next)
+}

@@ -1,0 +1,222 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+const (
+	// A watcher is suspended once maxPendingBytes of events wait for its next call of Next.
+	// It gives those up after maxPendingDuration, so that one that has stalled holds no memory.
+	maxPendingBytes    = 2 << 20
+	maxPendingDuration = 2 * time.Second
+	// progressInterval separates the responses without events.
+	progressInterval = time.Second
+	// eventOverheadBytes is the memory of an event beside its key and its value.
+	eventOverheadBytes = 192
+)
+
+var errNoMemory = status.Error(codes.ResourceExhausted, "the node has no memory for the watch's events; resume it from its cursor")
+
+// Watcher is one watch. Its methods are safe for concurrent use.
+type Watcher struct {
+	hub       *Hub
+	codec     cursorCodec
+	startKind peerpb.WatchQuery_Kind
+	account   *budget.Account
+
+	// Exactly one of these is set. subscriptions is in key order.
+	subscriptions []*subscription
+	suspendedAt   positions
+
+	// pending has the events that the positions include, and delivered does not.
+	pending      []*pb.WatchEvent
+	pendingBytes int
+	isTimerSet   bool
+	receiver     func(*pb.WatchResponse, error)
+	err          error
+
+	// These describe the last response. deliveredBytes is zero once the caller is done with it.
+	delivered      positions
+	deliveredBytes int
+	deliveryTime   time.Duration
+	isEstablished  bool
+	completeBefore ids.Timestamp
+}
+
+// subscription is the part of a watch that one feed serves. It never divides a partition.
+type subscription struct {
+	watcher *Watcher
+	// feed is nil once the subscription has ended.
+	feed      *feed
+	positions positions
+	logTime   ids.Timestamp
+	search    sourceSearch
+}
+
+// Next calls receiver, which must not block, with the next response, or with the gRPC status that ended the watch.
+// The caller must be done with the previous response. The events are shared, and must not be changed.
+func (w *Watcher) Next(receiver func(*pb.WatchResponse, error)) {
+	w.hub.queue.Post(func() {
+		w.receiver, w.deliveredBytes = receiver, 0
+		if w.account.Set(w.pendingBytes); w.suspendedAt != nil && w.err == nil {
+			w.subscribe()
+		}
+		w.respond()
+	})
+}
+
+// Close ends the watch.
+func (w *Watcher) Close() {
+	w.hub.queue.Post(func() { w.fail(status.Error(codes.Canceled, "the watch is closed")) })
+}
+
+func (w *Watcher) fail(err error) {
+	w.suspend()
+	w.err, w.pending = cmp.Or(w.err, err), nil
+	w.account.Close()
+	w.respond()
+}
+
+func (w *Watcher) subscribe() {
+	for rest := w.suspendedAt; len(rest) > 0; {
+		count := 1
+		for count < len(rest) && !keys.IsPartitionBoundary(rest[count].Start) {
+			count++
+		}
+		s := &subscription{watcher: w, positions: slices.Clone(rest[:count])}
+		w.subscriptions, rest = append(w.subscriptions, s), rest[count:]
+		s.joinFirstFeed()
+	}
+	w.suspendedAt = nil
+}
+
+// joinFirstFeed uses the node's routes, which only group the subscriptions, and may be stale.
+func (s *subscription) joinFirstFeed() {
+	h, oldest := s.watcher.hub, s.positions.getOldest()
+	key := feedKey{h.Routes.Lookup(oldest.Start).GetShard().ShardID(), peerpb.WatchQuery_KIND_CATCH_UP}
+	if oldest.index == 0 {
+		key.kind = s.watcher.startKind
+	}
+	h.assignFeed(s, key)
+}
+
+// splitAt leaves s the keys before boundary, and returns a subscription to the others, without a feed.
+func (s *subscription) splitAt(boundary []byte) *subscription {
+	w := s.watcher
+	rest := &subscription{watcher: w, positions: s.positions.intersect(keys.Range{Start: boundary}), logTime: s.logTime}
+	s.positions = s.positions.intersect(keys.Range{End: boundary})
+	w.subscriptions = slices.Insert(w.subscriptions, slices.Index(w.subscriptions, s)+1, rest)
+	return rest
+}
+
+// joinSubscriptions undoes the divisions between the pages of existing records.
+func (w *Watcher) joinSubscriptions() {
+	var last *subscription
+	w.subscriptions = slices.DeleteFunc(w.subscriptions, func(s *subscription) bool {
+		if last == nil || last.feed != s.feed || s.feed.kind != peerpb.WatchQuery_KIND_FOLLOW ||
+			last.positions.getOldest().index != s.positions.getOldest().index {
+			last = s
+			return false
+		}
+		last.positions, last.logTime, s.feed = append(last.positions, s.positions...).coalesce(), min(last.logTime, s.logTime), nil
+		return true
+	})
+}
+
+func (w *Watcher) listPositions() (all positions) {
+	if w.suspendedAt != nil {
+		return w.suspendedAt
+	}
+	for _, s := range w.subscriptions {
+		all = append(all, s.positions...)
+	}
+	return all.coalesce()
+}
+
+func (w *Watcher) suspend() {
+	w.suspendedAt = w.listPositions()
+	for _, s := range w.subscriptions {
+		s.feed = nil
+	}
+	w.subscriptions = nil
+}
+
+// addEvents reports whether the watcher has taken events. If not, its subscriptions have ended.
+func (w *Watcher) addEvents(events []*pb.WatchEvent) bool {
+	byteCount := 0
+	for _, event := range events {
+		byteCount += eventOverheadBytes + len(event.Record.Key) + len(event.Record.Value)
+	}
+	switch isIdle := w.pendingBytes+w.deliveredBytes == 0; {
+	case byteCount == 0:
+		return true
+	case isIdle && !w.account.CanKeep(byteCount):
+		w.fail(errNoMemory)
+		return false
+	case !isIdle && (w.pendingBytes >= maxPendingBytes || !w.account.HasRoom(byteCount)):
+		w.suspend()
+		return false
+	}
+	w.pending, w.pendingBytes = append(w.pending, events...), w.pendingBytes+byteCount
+	w.account.Add(byteCount)
+	return true
+}
+
+// discardIfStalled runs maxPendingDuration after events were left pending.
+func (w *Watcher) discardIfStalled() {
+	if w.isTimerSet = false; len(w.pending) > 0 && w.hub.Runtime.Elapsed()-w.deliveryTime >= maxPendingDuration {
+		w.suspend()
+		w.suspendedAt, w.pending, w.pendingBytes = w.delivered, nil, 0
+		w.account.Set(w.deliveredBytes)
+	}
+	w.respond()
+}
+
+// respond answers a waiting Next, if there is anything to tell.
+func (w *Watcher) respond() {
+	receiver, now := w.receiver, w.hub.Runtime.Elapsed()
+	switch {
+	case receiver == nil:
+		if len(w.pending) > 0 && !w.isTimerSet {
+			w.isTimerSet = true
+			w.hub.postAfter(maxPendingDuration, w.discardIfStalled)
+		}
+		return
+	case w.err != nil:
+		w.receiver = nil
+		receiver(nil, w.err)
+		return
+	case len(w.pending) == 0 && w.isEstablished && now-w.deliveryTime < progressInterval:
+		return
+	}
+	logTime := w.findOldestLogTime()
+	if len(w.pending) == 0 && logTime <= w.completeBefore {
+		return
+	}
+	w.delivered, w.completeBefore = w.listPositions(), max(w.completeBefore, logTime)
+	w.isEstablished = w.delivered.getOldest().index != 0
+	response := &pb.WatchResponse{
+		Events: w.pending, Cursor: w.codec.encode(w.delivered), Established: w.isEstablished, CompleteBeforeMicros: int64(w.completeBefore),
+	}
+	w.receiver, w.pending, w.pendingBytes, w.deliveredBytes, w.deliveryTime = nil, nil, 0, w.pendingBytes, now
+	receiver(response, nil)
+}
+
+// findOldestLogTime returns zero unless every subscription has had a reply.
+func (w *Watcher) findOldestLogTime() ids.Timestamp {
+	if len(w.subscriptions) == 0 {
+		return 0
+	}
+	return slices.MinFunc(w.subscriptions, func(a, b *subscription) int { return cmp.Compare(a.logTime, b.logTime) }).logTime
+}

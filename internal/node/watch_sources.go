@@ -1,0 +1,87 @@
+package node
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/watch"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/changefeed"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+func (n *Node) newWatchHub(clusterID string) *watch.Hub {
+	return watch.NewHub(watch.Options{
+		Runtime: n.shared.Runtime, Self: n.shared.NodeID, ClusterID: clusterID, Routes: n.routes, Memory: n.shared.Budget.WatchEvents,
+		GetClusterTime: n.shared.Peers.ClusterTime, SendQuery: n.sendWatchQuery, QueryTimeout: 2 * replica.WatchQueryTimeout,
+	})
+}
+
+// OpenWatch starts a watch. An error is a gRPC status.
+func (n *Node) OpenWatch(request *pb.WatchRequest) (*watch.Watcher, error) {
+	if version := n.GetClusterVersion(); !version.Allows(ids.FeatureWatch) {
+		return nil, status.Errorf(codes.FailedPrecondition, "a watch needs cluster version %d, and the cluster is at version %d", ids.FeatureWatch, version)
+	}
+	return n.watches.Open(request)
+}
+
+func (n *Node) sendWatchQuery(to ids.NodeID, query *peerpb.WatchQuery) bool {
+	if to != n.shared.NodeID {
+		return !n.shared.Peers.IsDown(to) && n.sendWithPing(to, &peerpb.Message{WatchQuery: query})
+	}
+	n.answerWatchQuery(to, query)
+	return true
+}
+
+func (n *Node) answerWatchQuery(from ids.NodeID, query *peerpb.WatchQuery) {
+	done := func(reply *peerpb.WatchReply) {
+		if reply.Id = query.Id; from == n.shared.NodeID {
+			n.watches.ReceiveReply(reply)
+		} else {
+			n.sendWithPing(from, &peerpb.Message{WatchReply: reply})
+		}
+	}
+	if owner := n.routes.Lookup(query.Key); owner != nil && n.offerWatchQuery(owner.Shard.ShardID(), query, done) == peerpb.WatchReply_STATUS_SERVED {
+		return
+	}
+	refusal := &peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_ABSENT}
+	for _, shard := range slices.Backward(n.shared.Catalog.Shards()) { // Descendants have higher IDs.
+		switch result := n.offerWatchQuery(shard, query, done); {
+		case result == peerpb.WatchReply_STATUS_SERVED:
+			return
+		case result != peerpb.WatchReply_STATUS_ABSENT && refusal.Status != peerpb.WatchReply_STATUS_UNAVAILABLE:
+			refusal.Status = result
+		}
+	}
+	done(refusal)
+}
+
+// offerWatchQuery returns STATUS_SERVED if the node's replica or retained log of shard will call done, and otherwise why not.
+func (n *Node) offerWatchQuery(shard ids.ShardID, query *peerpb.WatchQuery, done func(*peerpb.WatchReply)) peerpb.WatchReply_Status {
+	r, after := n.replicas.get(shard), ids.Index(query.AfterIndex)
+	switch record := n.shared.Catalog.Get(shard); {
+	case record == nil || shard == ids.SystemShard || !record.Shard.Range().Contains(query.Key):
+	case r != nil:
+		hasChanges, isTruncated := r.HasChangesAfter(after)
+		if hasChanges || query.IsStart() {
+			r.ServeWatchQuery(query, done)
+			return peerpb.WatchReply_STATUS_SERVED
+		} else if isTruncated {
+			return peerpb.WatchReply_STATUS_TRUNCATED
+		}
+	case !isTombstone(record):
+		return peerpb.WatchReply_STATUS_UNAVAILABLE
+	case !query.IsStart() && query.AfterIndex < record.RetainedLog.GetThroughIndex() && !n.replicas.precedesLog(shard, after):
+		source := changefeed.Source{
+			Shard: record.Shard, Log: n.shared.Log.Group(shard),
+			Since: ids.Index(record.RetainedLog.SinceIndex), Through: ids.Index(record.RetainedLog.ThroughIndex),
+		}
+		n.shared.Runtime.Go(func() { done(source.ReadChanges(query)) })
+		return peerpb.WatchReply_STATUS_SERVED
+	}
+	return peerpb.WatchReply_STATUS_ABSENT
+}

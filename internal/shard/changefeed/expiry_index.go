@@ -1,0 +1,112 @@
+package changefeed
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const (
+	// BucketDuration is the resolution of an ExpiryIndex.
+	BucketDuration = 100 * time.Millisecond
+	bucketMicros   = ids.Timestamp(BucketDuration / time.Microsecond)
+	// bucketOverheadBytes is the memory of a bucket beside its keys.
+	bucketOverheadBytes = 64
+)
+
+// ExpiryIndex tells a leader which watched keys to check when. A key may have been written again since it was added.
+//
+// Its memory is bounded. When that is full, it forgets the latest expiries, and its
+// owner must scan for them again before they are due.
+type ExpiryIndex struct {
+	// MaxBytes is the limit of the following calls of Add.
+	MaxBytes int
+
+	buckets   []expiryBucket // by dueTime
+	byteCount int
+	// horizon is zero, or the earliest dueTime for which keys have been forgotten.
+	horizon ids.Timestamp
+}
+
+type expiryBucket struct {
+	// Its keys expire in the BucketDuration that ends at dueTime.
+	dueTime ids.Timestamp
+	// Each key follows its length, a uvarint.
+	keys []byte
+}
+
+func roundUpToBucket(expiry ids.Timestamp) ids.Timestamp {
+	return (min(max(expiry, 1), pb.MaxExpiryMicros) + bucketMicros - 1) / bucketMicros * bucketMicros
+}
+
+// Add copies key, unless its expiry is beyond the horizon.
+func (x *ExpiryIndex) Add(key []byte, expiry ids.Timestamp) {
+	dueTime := roundUpToBucket(expiry)
+	for x.byteCount >= x.MaxBytes && len(x.buckets) > 0 && x.isKept(dueTime) {
+		last := len(x.buckets) - 1
+		if x.lowerHorizon(max(x.buckets[last].dueTime, dueTime)); x.buckets[last].dueTime > dueTime {
+			x.byteCount -= bucketOverheadBytes + len(x.buckets[last].keys)
+			x.buckets = slices.Delete(x.buckets, last, last+1)
+		}
+	}
+	if !x.isKept(dueTime) {
+		return
+	}
+	position, exists := slices.BinarySearchFunc(x.buckets, dueTime, func(b expiryBucket, t ids.Timestamp) int { return cmp.Compare(b.dueTime, t) })
+	if !exists {
+		x.buckets, x.byteCount = slices.Insert(x.buckets, position, expiryBucket{dueTime: dueTime}), x.byteCount+bucketOverheadBytes
+	}
+	b := &x.buckets[position]
+	x.byteCount -= len(b.keys)
+	b.keys = append(binary.AppendUvarint(b.keys, uint64(len(key))), key...)
+	x.byteCount += len(b.keys)
+}
+
+func (x *ExpiryIndex) isKept(dueTime ids.Timestamp) bool {
+	return x.horizon == 0 || dueTime < x.horizon
+}
+
+func (x *ExpiryIndex) lowerHorizon(dueTime ids.Timestamp) {
+	if x.isKept(dueTime) {
+		x.horizon = dueTime
+	}
+}
+
+// HasDue reports whether TakeDue would return a key.
+func (x *ExpiryIndex) HasDue(now ids.Timestamp) bool {
+	return len(x.buckets) > 0 && x.buckets[0].dueTime <= now
+}
+
+// TakeDue removes up to maxCount keys whose expiries have passed. They never change afterwards.
+func (x *ExpiryIndex) TakeDue(now ids.Timestamp, maxCount int) (due [][]byte) {
+	for x.HasDue(now) && len(due) < maxCount {
+		b := &x.buckets[0]
+		length, width := binary.Uvarint(b.keys)
+		end := width + int(length)
+		due, b.keys, x.byteCount = append(due, b.keys[width:end:end]), b.keys[end:], x.byteCount-end
+		if len(b.keys) == 0 {
+			b.keys, x.buckets, x.byteCount = nil, x.buckets[1:], x.byteCount-bucketOverheadBytes
+		}
+	}
+	return due
+}
+
+// BeginRescan reports whether forgotten keys may be due by deadline. If so, the index accepts
+// every expiry again, and the caller must add the stored keys that expire after floor.
+func (x *ExpiryIndex) BeginRescan(deadline ids.Timestamp) (floor ids.Timestamp, isNeeded bool) {
+	if x.isKept(deadline) || x.byteCount > x.MaxBytes/2 && len(x.buckets) > 0 && x.buckets[0].dueTime <= x.horizon {
+		return 0, false
+	}
+	floor, x.horizon = x.horizon-bucketMicros, 0
+	return floor, true
+}
+
+// IsEmpty reports whether the index has no key, and has forgotten none.
+func (x *ExpiryIndex) IsEmpty() bool { return len(x.buckets) == 0 && x.horizon == 0 }
+
+// GetByteCount returns the memory of the index.
+func (x *ExpiryIndex) GetByteCount() int { return x.byteCount }

@@ -1,0 +1,105 @@
+package changefeed
+
+import (
+	"errors"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
+)
+
+const (
+	// A reply ends with the entry that takes its events to maxEventBytes, or the entries that it read to maxLogBytes.
+	maxEventBytes = 512 << 10
+	maxLogBytes   = 2 << 20
+)
+
+// Log is one shard's part of the Raft log.
+type Log interface {
+	Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+}
+
+// Source is a log that has every change in the entries (Since, Through], unless it has truncated them.
+type Source struct {
+	Shard          *pb.Shard
+	Log            Log
+	Since, Through ids.Index
+	// IsRunning means that later entries will follow in this log. Then LogTime is that of Through.
+	IsRunning bool
+	LogTime   ids.Timestamp
+}
+
+// NewSource describes the log of a replica with the given state.
+func NewSource(applied *statemachine.Applied, log Log) Source {
+	source := Source{Shard: applied.Shard, Log: log, Since: math.MaxUint64, Through: applied.Entry.Index, IsRunning: true, LogTime: applied.LogTime}
+	if applied.WatchLease != nil {
+		source.Since = ids.Index(applied.WatchLease.SinceIndex)
+	}
+	if applied.IsFrozen() { // The children's logs have other entries with the later indexes.
+		source.Through, source.IsRunning = ids.Index(applied.Split.EndIndex), false
+	}
+	return source
+}
+
+// ReadChanges answers a query for changes. It may block on the disk.
+func (s Source) ReadChanges(query *peerpb.WatchQuery) *peerpb.WatchReply {
+	after := ids.Index(query.AfterIndex)
+	if after > s.Through {
+		return &peerpb.WatchReply{}
+	}
+	entries, err := s.Log.Entries(uint64(after)+1, uint64(s.Through)+1, maxLogBytes)
+	if after < s.Since || errors.Is(err, raft.ErrCompacted) {
+		return &peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_TRUNCATED, Shard: s.Shard}
+	}
+	reply, eventBytes := NewReply(s.Shard, query, after), 0
+	for ; err == nil && len(entries) > 0 && eventBytes < maxEventBytes; entries = entries[1:] {
+		var command statemachine.Command
+		if command, err = statemachine.DecodeCommand(entries[0]); err != nil {
+			break
+		}
+		if reply.Events, err = command.Entry.AppendEvents(reply.Events, keys.Range{Start: reply.Start, End: reply.End}); err != nil {
+			break
+		}
+		reply.ThroughIndex, reply.LogTimeMicros = uint64(command.ID.Index), max(reply.LogTimeMicros, int64(command.Entry.LogTime))
+		for _, event := range reply.Events[len(reply.EventIndexes):] {
+			reply.EventIndexes, eventBytes = append(reply.EventIndexes, reply.ThroughIndex), eventBytes+event.SizeVT()
+		}
+	}
+	if err != nil {
+		return &peerpb.WatchReply{}
+	}
+	if reply.IsCurrent = s.IsRunning && reply.ThroughIndex == uint64(s.Through); reply.IsCurrent {
+		reply.LogTimeMicros = int64(s.LogTime)
+	}
+	return reply
+}
+
+// NewReply returns a reply without events, for shard's part of query's range.
+func NewReply(shard *pb.Shard, query *peerpb.WatchQuery, through ids.Index) *peerpb.WatchReply {
+	covered := shard.Range().Intersect(keys.Range{Start: query.Start, End: query.End})
+	return &peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_SERVED, Shard: shard, Start: covered.Start, End: covered.End, ThroughIndex: uint64(through)}
+}
+
+// AddRecords adds the first page of reply's range from rows, which is the state at its index, and ends the range with that page.
+func AddRecords(reply *peerpb.WatchReply, rows kv.RowSource) error {
+	reader := kv.Reader{Source: rows, Range: reply.Shard.Range(), LogTime: ids.Timestamp(reply.LogTimeMicros)}
+	page, err := reader.Read(&pb.Request{Scan: &pb.ScanRequest{Start: reply.Start, End: reply.End}})
+	if err != nil {
+		return err
+	}
+	for _, record := range page.Records {
+		reply.Events = append(reply.Events, &pb.WatchEvent{Kind: pb.WatchEvent_KIND_EXISTING, Record: record})
+		reply.EventIndexes = append(reply.EventIndexes, reply.ThroughIndex)
+	}
+	if len(page.NextStart) > 0 {
+		reply.End = page.NextStart
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/changefeed"
+	"github.com/finchline/splitkv/internal/shard/kv"
+)
+
+const (
+	maxDueKeys          = 4096
+	expiryScanStepBytes = 256 << 10
+	// A scan for forgotten keys starts minRescanLead, and twice the duration of the last one, before they are due.
+	minRescanLead = 2 * time.Second
+)
+
+// expiryLogger makes a leader log the expiries of watched records that no write replaces.
+// Its index has the records that the leader wrote, and those that a scan of the leased ranges found.
+type expiryLogger struct {
+	leader  *leader
+	index   changefeed.ExpiryIndex
+	account *budget.Account
+
+	// indexed has the ranges of lease that have been scanned, or are in scans.
+	lease   *statepb.WatchLease
+	indexed keys.RangeSet
+	scans   []expiryScan
+	flow    admission.Flow
+	// The scans that began at scanStart have so far taken scanDuration.
+	scanStart, scanDuration time.Duration
+	isScanning, isTimerSet  bool
+	// fetchedAt was the applied index when the last fetch of due keys started.
+	fetchedAt ids.Index
+}
+
+// expiryScan looks for the records in a range that have a TTL. The index already has those that expire in (now, floor].
+type expiryScan struct {
+	keys.Range
+	now, floor ids.Timestamp
+}
+
+// addWrittenRecord is kv.Base.OnExpiringRecord.
+func (x *expiryLogger) addWrittenRecord(key []byte, expiry ids.Timestamp) {
+	if x.leader.lease.getWatchedRanges().Contains(key) {
+		x.index.Add(key, expiry)
+	}
+}
+
+// advance follows the applied lease, and keeps the timer running while there is work.
+func (x *expiryLogger) advance() {
+	applied := &x.leader.replica.applied
+	if x.lease != applied.WatchLease {
+		if applied.WatchLease.GetSinceIndex() != x.lease.GetSinceIndex() {
+			x.indexed = nil
+		}
+		ranges := changefeed.ListRanges(applied.WatchLease, applied.Shard.Range())
+		for _, leased := range ranges {
+			if applied.LatestExpiry != 0 {
+				x.addScans(x.indexed.ListGaps(leased), 0, 0)
+			}
+		}
+		x.lease, x.indexed = applied.WatchLease, ranges
+	}
+	if len(x.scans) > 0 || !x.index.IsEmpty() {
+		x.scheduleStep(changefeed.BucketDuration)
+	}
+}
+
+func (x *expiryLogger) addScans(ranges keys.RangeSet, now, floor ids.Timestamp) {
+	for _, r := range ranges {
+		if len(x.scans) == 0 {
+			x.scanStart = x.leader.shared.Runtime.Elapsed()
+		}
+		x.scans = append(x.scans, expiryScan{r, now, floor})
+	}
+}
+
+func (x *expiryLogger) scheduleStep(delay time.Duration) {
+	if r := x.leader.replica; !x.isTimerSet {
+		x.isTimerSet = true
+		r.shared.Runtime.After(delay, func() { r.post(x.runStep) })
+	}
+}
+
+func (x *expiryLogger) runStep() {
+	l, r := x.leader, x.leader.replica
+	if x.isTimerSet = false; l.closed || r.applied.IsFrozen() {
+		return
+	}
+	if len(l.lease.getWatchedRanges()) == 0 {
+		x.index = changefeed.ExpiryIndex{}
+	}
+	defer x.chargeIndex()
+	now := l.shared.Peers.GetReadTime(r.applied.Shard)
+	if len(x.scans) == 0 {
+		if floor, isNeeded := x.index.BeginRescan(now.Add(minRescanLead + 2*x.scanDuration)); isNeeded {
+			x.addScans(x.indexed, now, floor)
+			// The scan must see the records that the index refused, and whose entries have not been applied.
+			x.isScanning = true
+			r.runAfterApplied(l.group.lastIndex, func() { x.isScanning = false })
+		}
+	}
+	x.startScanStep()
+	if !x.index.HasDue(now) || !l.canPropose() || !l.shared.HasFreeReserve(ReclaimReserveShare) {
+		return
+	}
+	if !l.writes.HasFetchThrough(x.fetchedAt) {
+		x.fetchDueKeys(now)
+	}
+	if x.index.HasDue(now) {
+		x.scheduleStep(2 * time.Millisecond)
+	}
+}
+
+func (x *expiryLogger) chargeIndex() {
+	x.account.Set(x.index.GetByteCount())
+	x.index.MaxBytes = x.account.GetLimitBytes()
+}
+
+func (x *expiryLogger) fetchDueKeys(now ids.Timestamp) {
+	l, f, dueKeys := x.leader, &fetch{}, x.index.TakeDue(now, maxDueKeys)
+	l.replica.wake()
+	x.fetchedAt = l.replica.applied.Entry.Index
+	l.writes.startFetch(f, 0, func(source kv.RowSource, _ ids.Timestamp) (err error) {
+		f.Due, f.RowBytes, err = kv.FetchDue(source, kv.CachedVersions{Namespace: l.writes.versions}, dueKeys, now)
+		f.Expiry = math.MaxInt64 - 1 // Only the end of the leader discards it.
+		return err
+	}, func() {
+		for _, key := range dueKeys[f.Due.Len():] {
+			x.index.Add(key, 0)
+		}
+	})
+}
+
+func (x *expiryLogger) startScanStep() {
+	l, r := x.leader, x.leader.replica
+	if x.isScanning || len(x.scans) == 0 || l.closed {
+		return
+	}
+	x.isScanning = true
+	scan, store := x.scans[0], r.applied.store
+	r.shared.ReadSchedulers[costlyReads].Submit(&x.flow, func() (isDone bool) {
+		var found []*pb.Record
+		var rest *keys.Range
+		snapshot, err := store.Snapshot()
+		if err == nil {
+			rest, err = kv.VisitExpiringKeys(snapshot, scan.Range, expiryScanStepBytes, func(key []byte, expiry ids.Timestamp) {
+				if expiry > scan.floor || expiry <= scan.now {
+					found = append(found, &pb.Record{Key: bytes.Clone(key), ExpiresAtMicros: int64(expiry)})
+				}
+			})
+			snapshot.Close()
+		}
+		r.post(func() { x.finishScanStep(found, rest, err) })
+		return true
+	})
+}
+
+func (x *expiryLogger) finishScanStep(found []*pb.Record, rest *keys.Range, err error) {
+	r := x.leader.replica
+	if x.isScanning, x.scanDuration = false, r.shared.Runtime.Elapsed()-x.scanStart; err != nil {
+		r.handleStoreError(err) // The timer repeats the step.
+		return
+	}
+	for _, record := range found {
+		x.index.Add(record.Key, ids.Timestamp(record.ExpiresAtMicros))
+	}
+	if rest != nil {
+		x.scans[0].Range = *rest
+	} else {
+		x.scans = x.scans[1:]
+	}
+	x.chargeIndex()
+	x.startScanStep()
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/changefeed"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
+)
+
+const (
+	// watchRenewalInterval separates a replica's renewals, and so the entries of a watched shard that is idle.
+	watchRenewalInterval = 400 * time.Millisecond
+	// WatchQueryTimeout is the longest that a query waits. Its sender then tries another replica.
+	WatchQueryTimeout = 3 * watchRenewalInterval
+)
+
+// watchQueries holds the queries that wait for a replica to apply entries. The Raft queue owns it.
+type watchQueries struct {
+	replica *Replica
+	waiting []*watchQuery
+	// The last renewal went to leaderID.
+	leaderID    ids.ReplicaID
+	nextRenewal time.Duration
+	isTimerSet  bool
+	flow        admission.Flow
+}
+
+type watchQuery struct {
+	*peerpb.WatchQuery
+	done     func(*peerpb.WatchReply)
+	deadline time.Duration
+	// isConfirmed means that the replica has applied all that was committed before a query that starts a watch.
+	isConfirmed bool
+}
+
+// HasChangesAfter reports whether the shard's log has, or will have, the entry that follows index.
+// isTruncated means that the log begins later.
+func (r *Replica) HasChangesAfter(index ids.Index) (hasChanges, isTruncated bool) {
+	first, _ := r.group.log.FirstIndex()
+	cutover, isTruncated := ids.Index(r.applier.frozenIndex.Load()), uint64(index)+1 < first
+	return !isTruncated && (cutover == 0 || index < cutover), isTruncated
+}
+
+// ServeWatchQuery calls done once, from any task.
+func (r *Replica) ServeWatchQuery(query *peerpb.WatchQuery, done func(*peerpb.WatchReply)) {
+	r.queue.Post(func() {
+		q := &watchQuery{WatchQuery: query, done: done, deadline: r.shared.Runtime.Elapsed() + WatchQueryTimeout}
+		if r.closed || q.IsStart() && !r.watches.confirmStart(q) {
+			done(&peerpb.WatchReply{})
+			return
+		}
+		r.watches.waiting = append(r.watches.waiting, q)
+	})
+}
+
+// confirmStart asks for the lease and the read index that q needs. It reports whether the replica can get them.
+func (w *watchQueries) confirmStart(q *watchQuery) bool {
+	r := w.replica
+	barrier := func(index ids.Index) {
+		if q.isConfirmed = index != 0; !q.isConfirmed {
+			q.deadline = 0
+		}
+	}
+	if r.leader != nil {
+		r.wake()
+		r.leader.reads.AddBarrier(barrier)
+	} else if follower := r.getFollowerReads(); follower != nil {
+		follower.AddBarrier(barrier)
+	} else {
+		return false
+	}
+	if needed, isLeased := findLeasedRange(&r.applied.Applied, q.WatchQuery); !isLeased {
+		w.sendRenewal(&peerpb.WatchRenewal{AddsRange: true, Start: needed.Start, End: needed.End})
+	}
+	return true
+}
+
+// findLeasedRange returns the shard's part of query's range, and whether the lease covers that.
+func findLeasedRange(applied *statemachine.Applied, query *peerpb.WatchQuery) (_ keys.Range, isLeased bool) {
+	part := applied.Shard.Range().Intersect(keys.Range{Start: query.Start, End: query.End})
+	return part, len(changefeed.ListRanges(applied.WatchLease, part).ListGaps(part)) == 0
+}
+
+func (w *watchQueries) sendRenewal(renewal *peerpb.WatchRenewal) {
+	if r := w.replica; r.leader != nil {
+		r.leader.lease.receiveRenewal(renewal)
+		r.post(func() {}) // The leader may have had its turn in this batch.
+	} else if r.group.leaderID != 0 {
+		r.ExpectHeartbeat()
+		r.group.send(r.group.leaderID, &peerpb.ReplicaMessage{WatchRenewal: renewal})
+	}
+}
+
+func (w *watchQueries) advance() {
+	if len(w.waiting) == 0 {
+		return
+	}
+	r := w.replica
+	now := r.shared.Runtime.Elapsed()
+	if now >= w.nextRenewal || w.leaderID != r.group.leaderID {
+		w.nextRenewal, w.leaderID = now+watchRenewalInterval, r.group.leaderID
+		w.sendRenewal(&peerpb.WatchRenewal{})
+	}
+	w.waiting = slices.DeleteFunc(w.waiting, func(q *watchQuery) bool {
+		switch {
+		case q.IsStart() && w.serveStart(q) || !q.IsStart() && w.serveChanges(q):
+		case now >= q.deadline || r.applied.IsFrozen():
+			q.done(&peerpb.WatchReply{})
+		default:
+			return false
+		}
+		return true
+	})
+	if len(w.waiting) > 0 && !w.isTimerSet {
+		w.isTimerSet = true
+		r.shared.Runtime.After(w.nextRenewal-now, func() { r.post(func() { w.isTimerSet = false }) })
+	}
+}
+
+// serveChanges reports whether it has taken q.
+func (w *watchQueries) serveChanges(q *watchQuery) bool {
+	r := w.replica
+	source, after := changefeed.NewSource(&r.applied.Applied, r.group.log), ids.Index(q.AfterIndex)
+	if after > source.Through || after == source.Through && source.IsRunning && q.Kind == peerpb.WatchQuery_KIND_FOLLOW {
+		return false
+	}
+	if read := func() { q.done(source.ReadChanges(q.WatchQuery)) }; q.Kind == peerpb.WatchQuery_KIND_FOLLOW {
+		r.shared.Runtime.Go(read)
+	} else {
+		w.submitCostlyRead(read)
+	}
+	return true
+}
+
+func (w *watchQueries) submitCostlyRead(read func()) {
+	w.replica.shared.ReadSchedulers[costlyReads].Submit(&w.flow, func() (isDone bool) { read(); return true })
+}
+
+// serveStart reports whether it has taken q.
+func (w *watchQueries) serveStart(q *watchQuery) bool {
+	if _, isLeased := findLeasedRange(&w.replica.applied.Applied, q.WatchQuery); !isLeased || !q.isConfirmed {
+		return false
+	}
+	// The apply queue has the state that matches a snapshot.
+	a := w.replica.applier
+	a.queue.Post(func() {
+		_, isLeased := findLeasedRange(&a.Applied, q.WatchQuery)
+		reply := changefeed.NewReply(a.Shard, q.WatchQuery, a.Entry.Index)
+		if reply.LogTimeMicros, reply.IsCurrent = int64(a.LogTime), true; !isLeased || a.IsFrozen() {
+			q.done(&peerpb.WatchReply{})
+		} else if q.Kind == peerpb.WatchQuery_KIND_START {
+			q.done(reply)
+		} else if snapshot, err := a.store.Snapshot(); err != nil {
+			q.done(&peerpb.WatchReply{})
+		} else {
+			w.submitCostlyRead(func() {
+				defer snapshot.Close()
+				snapshot.VisitsDeletions = true
+				if err := changefeed.AddRecords(reply, snapshot); err != nil {
+					w.replica.handleStoreError(err)
+					reply = &peerpb.WatchReply{}
+				}
+				q.done(reply)
+			})
+		}
+	})
+	return true
+}
+
+func (w *watchQueries) close() {
+	for _, q := range w.waiting {
+		q.done(&peerpb.WatchReply{})
+	}
+	w.waiting = nil
+}
+
+// DescribeRetainedLog returns what watches may need of the log, or nil. Only the done callback of Close may call it.
+func (r *Replica) DescribeRetainedLog() *statepb.RetainedLog {
+	applied := &r.applier.Applied
+	if applied.WatchLease == nil {
+		return nil
+	}
+	source := changefeed.NewSource(applied, nil)
+	return &statepb.RetainedLog{
+		SinceIndex: uint64(source.Since), ThroughIndex: uint64(min(source.Through, r.group.log.LastEntry().Index)),
+		ExpiresAtMicros: applied.WatchLease.ExpiresAtMicros,
+	}
+}
