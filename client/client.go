@@ -79,7 +79,7 @@ type Stats struct {
 	RouteUpdateCount uint64
 	// DialCount counts connection attempts.
 	DialCount uint64
-	// RelayedAttemptCount is the part of AttemptCount sent through a gateway because other clients were busier.
+	// RelayedAttemptCount is the part of AttemptCount sent through a gateway by choice.
 	RelayedAttemptCount uint64
 }
 

@@ -77,21 +77,38 @@ func (c *Client) applyCheck(check connectionCheck, now time.Duration) {
 	switch {
 	case action.MustClose:
 		c.dropConnection(check.connection, errSilent, now)
-	case check.attempts.getCount() == 0 && check.unacknowledgedBytes >= minDiscardedBytes:
+	case check.attempts.getCount() == 0 && check.unacknowledgedBytes >= minDiscardedBytes,
+		action.IsLeft && check.isCheapToRestart(c.config.AttemptTimeout, now):
 		// TCP has no other way to take them back, and they would take a slow link from later requests.
 		c.dropConnection(check.connection, errAbandonedBacklog, now)
 	case action.MayRepeat:
 		for call := range check.attempts.listCalls() {
-			if !check.isTransferringInTime(call, getMaxTransferGap(c.config.AttemptTimeout), now) && c.selector.ClaimRepeat(&call.Call, now) {
+			if !check.mayArriveInTime(call, getMaxTransferGap(c.config.AttemptTimeout), now) && c.selector.ClaimRepeat(&call.Call, now) {
 				c.abandonAttempt(call, now)
 			}
 		}
 	}
 }
 
-// isTransferringInTime reports whether call, whose request or response may be large, waits behind a frame that
-// will arrive in time. Other nodes are likely behind the same link, so a repeat would only take its bandwidth.
-func (c *connection) isTransferringInTime(call *call, maxGap, now time.Duration) bool {
-	return (!call.Request.IsWrite() || call.RequestBytes > nodeselect.MaxCheapRepeatBytes) &&
+// isCheapToRestart reports whether the connection is sending a large request, and a new start on another
+// path would lose little. That path may share the slow link, so each request restarts only once, and early.
+func (c *connection) isCheapToRestart(maxAge, now time.Duration) (hasLargeRequest bool) {
+	for call := range c.attempts.listCalls() {
+		if now-call.start >= maxAge || call.SentAt != call.start {
+			return false
+		}
+		hasLargeRequest = hasLargeRequest || call.RequestBytes >= 2*minDiscardedBytes
+	}
+	return hasLargeRequest
+}
+
+// mayArriveInTime reports whether call, whose request or response may be large, waits behind frames that keep
+// arriving. Other nodes are likely behind the same link, so a repeat would only take its bandwidth.
+func (c *connection) mayArriveInTime(call *call, maxGap, now time.Duration) bool {
+	if call.Request.IsWrite() && call.RequestBytes <= nodeselect.MaxCheapRepeatBytes {
+		return false
+	}
+	// A read keeps half of its time for another node.
+	return !call.Request.IsWrite() && now-c.receiveTime < maxGap && c.receiveTime > call.SentAt+maxGap/2 && now-call.SentAt < call.deadline-now ||
 		c.transfer.canFinish(call, c.countAwaitedResponses(call.attemptID), maxGap, now)
 }

@@ -89,6 +89,19 @@ func TestWritesLeaveOnlyANodeThatAnswersNoPing(t *testing.T) {
 	}
 }
 
+func TestLargeWriteRestartsEarlyAndOnlyOnce(t *testing.T) {
+	f := newStalledFixture(t)
+	for range stalledWriteCount {
+		f.deliverResponse(0)
+	}
+	f.pauseNodes(0)
+	f.Submit(newLargePut(), testTimeout, func(*pb.Response) {})
+	f.advanceClock(550 * time.Millisecond)
+	require.Equal(t, 2, f.countRepeats(), "the put's attempts")
+	require.Nil(t, getFirstConnection(f.Client), "the rest of the first attempt is discarded")
+	waitUntilLocked(t, f.Client, func() bool { return !f.schedule.calls[0].connection.isCheapToRestart(time.Second, readClock()) })
+}
+
 func TestWriteDoesNotWaitBehindLargeResponses(t *testing.T) {
 	var isBlocking atomic.Bool
 	blocked, release := make(chan struct{}), make(chan struct{})

@@ -88,6 +88,9 @@ func (f *stalledFixture) advanceClock(duration time.Duration) {
 		f.handleTimer()
 		f.flushUntil(func() bool {
 			return !slices.ContainsFunc(f.connections, func(open *connection) bool {
+				if open == nil {
+					return false
+				}
 				open.sender.mutex.Lock()
 				defer open.sender.mutex.Unlock()
 				return len(open.sender.queue) > 0 || open.node.IsAwaitingPong() && !f.cluster.nodes[open.node.Index].paused.Load()

@@ -9,9 +9,11 @@ import (
 
 // For bulkDuration after a read has returned minBulkResponseBytes, reads
 // use a second connection to their node, so that no write waits behind them.
+// The few clients that may dial leaders do so from minDirectBulkResponseBytes on.
 const (
-	minBulkResponseBytes = 128 << 10
-	bulkDuration         = time.Minute
+	minBulkResponseBytes       = 128 << 10
+	minDirectBulkResponseBytes = 16 << 10
+	bulkDuration               = time.Minute
 )
 
 // getPrimary returns the node whose bulk connection n is, or n.
@@ -25,7 +27,7 @@ func (s *Selector) recordResponseSize(response *pb.Response, now time.Duration) 
 	if byteCount >= bytesPerRequest {
 		s.grant.countRequests(byteCount/bytesPerRequest, now)
 	}
-	if byteCount >= minBulkResponseBytes {
+	if byteCount >= minBulkResponseBytes || byteCount >= minDirectBulkResponseBytes && s.grant.grantedCount >= minBulkResponseBytes/bytesPerRequest {
 		s.bulkEndTime = now + bulkDuration
 	}
 }

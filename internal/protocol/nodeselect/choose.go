@@ -72,7 +72,8 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	}
 	var node *Node
 	if call.isDirect = s.grant.allowsLeader(leader, now); call.isDirect {
-		node = s.findMember(call.route, leader, now)
+		// A route in each response would add to the queue of a link that the leader's path may share.
+		node, call.isDirect = s.findMember(call.route, leader, now), !leader.IsReady() || !leader.isBypassed(now)
 	}
 	if node == nil {
 		node = s.findGateway(shard, now)

@@ -62,7 +62,8 @@ type pathState struct {
 	// pongTime and roundTrip are those of the last ping or handshake that was answered.
 	pongTime, roundTrip time.Duration
 	lastCheckTime       time.Duration
-	isOvertaken         bool
+	// hasPromptAlternative says that the ping that overtook this one met no queue.
+	isOvertaken, hasPromptAlternative bool
 }
 
 // pathWatcher schedules the checks of all connections.
@@ -87,6 +88,8 @@ type PathAction struct {
 	PingTarget *Node
 	// MayRepeat says to call ClaimRepeat for each attempt on the connection.
 	MayRepeat bool
+	// IsLeft says that this check has found the path overtaken.
+	IsLeft    bool
 	MustClose bool
 }
 
@@ -176,6 +179,7 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 	}
 	if hasRequests := path.sentCount-path.answeredCount > 1; hasRequests && !path.isOvertaken && now-path.pingTime >= delay {
 		action.PingTarget = s.comparePaths(node, now)
+		action.IsLeft = path.isOvertaken
 	}
 	action.MayRepeat = path.isOvertaken && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout)
 	return action
@@ -210,6 +214,7 @@ func (s *Selector) comparePaths(suspect *Node, now time.Duration) *Node {
 		case node == suspect.getPrimary(), node.isBypassed(now) && !isSilent:
 		case other.pongTime-other.roundTrip >= path.pingTime:
 			if isPending = true; now-path.pingTime >= delay+max(delay, other.roundTrip*5/4) {
+				path.hasPromptAlternative = other.roundTrip < delay
 				s.leavePath(suspect, now)
 				return nil
 			}
@@ -244,9 +249,10 @@ func (n *Node) IsAwaitingPong() bool { return n.path.pingTime != 0 }
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
 // ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
-// still hold it, so that spends the budget, unless the node has been silent for a whole AttemptTimeout.
+// still hold it, so that spends the budget, unless the node has been silent for a whole AttemptTimeout,
+// which a queue on a shared link does not explain.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
-	return now-path.silenceStart >= timeout ||
+	return now-path.silenceStart >= timeout && path.hasPromptAlternative ||
 		(call.RequestBytes <= MaxCheapRepeatBytes || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
 }
