@@ -96,6 +96,7 @@ type Client struct {
 	dialCount     atomic.Uint64
 	timer         wakeTimer
 	inbox         inbox
+	watchChannels watchChannels
 
 	// mutex guards the rest, and every call and connection. It covers decisions
 	// only, and is released with unlock, which then runs their effects.

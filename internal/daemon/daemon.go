@@ -204,7 +204,8 @@ func (d *daemon) serve(ctx context.Context) error {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), RestoresConflictValues: true,
 	}
 	d.server = server.New(server.Options{
-		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
+		OpenWatch: d.node.OpenWatch,
+		Logger:    config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})

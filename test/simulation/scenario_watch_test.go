@@ -48,8 +48,10 @@ func (s *scenario) requireWatchError(w *Watcher, expected codes.Code) {
 	s.Equal(expected, status.Code(w.Err), "%v", w.Err)
 }
 
-func TestWatchIsRefusedWhileItsGateIsClosed(t *testing.T) {
-	runScenario(t, func(s *scenario) { s.requireWatchError(s.NewWatcher(&pb.WatchRequest{}), codes.FailedPrecondition) })
+func TestWatchIsRefusedUntilTheClusterIsUpgraded(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireWatchError(s.NewWatcher(&pb.WatchRequest{}), codes.FailedPrecondition)
+	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion2 })
 }
 
 func TestEveryNodeStreamsChangesPromptlyAcrossASplit(t *testing.T) {
@@ -69,7 +71,7 @@ func TestEveryNodeStreamsChangesPromptlyAcrossASplit(t *testing.T) {
 			}
 		}
 		checkWatchers(s.Cluster, watchers...)
-	}, withOpenGates, withNodeCount(4), withUniformDisks)
+	}, withNodeCount(4), withUniformDisks)
 }
 
 // The cursor precedes the parent's last writes. Every store that has applied those is deleted, and so is most of the log.
@@ -97,7 +99,7 @@ func TestCursorOutlivesItsShardAndItsReplicas(t *testing.T) {
 		s.RunFor(3 * time.Second)
 		absent.Connect()
 		checkWatchers(s.Cluster, connected, absent)
-	}, withOpenGates, withNodeCount(6), withLogHoldBytes(1<<30))
+	}, withNodeCount(6), withLogHoldBytes(1<<30))
 }
 
 func TestWatchLeavesAFollowerThatIsCutOff(t *testing.T) {
@@ -110,7 +112,7 @@ func TestWatchLeavesAFollowerThatIsCutOff(t *testing.T) {
 		s.executeThrough(s.leader, NewPut(leftKey, "2"))
 		s.requireEventWithin(2*time.Second, later, pb.WatchEvent_KIND_PUT, leftKey, "2")
 		checkWatchers(s.Cluster, w, later)
-	}, withOpenGates)
+	})
 }
 
 func TestExpiryReachesAWatcherWithinASecond(t *testing.T) {
@@ -129,7 +131,7 @@ func TestExpiryReachesAWatcherWithinASecond(t *testing.T) {
 			s.requireEventWithin(deadline-s.Elapsed(), w, pb.WatchEvent_KIND_EXPIRE, key, "held")
 		}
 		checkWatchers(s.Cluster, w)
-	}, withOpenGates)
+	})
 }
 
 func TestWriteDoesNotHideTheExpiryThatItReplaces(t *testing.T) {
@@ -151,7 +153,7 @@ func TestWriteDoesNotHideTheExpiryThatItReplaces(t *testing.T) {
 			s.requireEventWithin(time.Second, w, pb.WatchEvent_KIND_EXPIRE, fmt.Sprint("z#", index), "held")
 		}
 		checkWatchers(s.Cluster, w)
-	}, withOpenGates, withUniformDisks)
+	}, withUniformDisks)
 }
 
 // loadHolds writes recordCount records to the partition "z#", which expire over spread from ttl on.
@@ -172,7 +174,7 @@ func TestExpiriesBeyondTheIndexMemoryAreLogged(t *testing.T) {
 		s.RunFor(2*time.Second + spread + maxExpiryDelay)
 		s.Equal(2*recordCount, len(w.Events))
 		checkWatchers(s.Cluster, w)
-	}, withOpenGates, withLargeTables, withBudget(func(b *budget.Budget) { b.ExpiryIndexes = budget.NewPool(8 << 10) }))
+	}, withLargeTables, withBudget(func(b *budget.Budget) { b.ExpiryIndexes = budget.NewPool(8 << 10) }))
 }
 
 func TestPagesOfALargePartitionMissAndRepeatNothing(t *testing.T) {
@@ -195,7 +197,7 @@ func TestPagesOfALargePartitionMissAndRepeatNothing(t *testing.T) {
 			pb.WatchEvent_KIND_EXISTING: recordCount, pb.WatchEvent_KIND_PUT: pb.MaxScanLimit, pb.WatchEvent_KIND_EXPIRE: recordCount,
 		}, counts)
 		w.Disconnect()
-	}, withOpenGates, withLargeTables)
+	}, withLargeTables)
 }
 
 func TestStalledWatcherHoldsNoMemoryAndMissesNothing(t *testing.T) {
@@ -210,7 +212,7 @@ func TestStalledWatcherHoldsNoMemoryAndMissesNothing(t *testing.T) {
 		s.Zero(s.leader.Node().Stats().WatchEventBytes)
 		stalled.ProcessingTime = 100 * time.Millisecond
 		checkWatchers(s.Cluster, stalled, healthy)
-	}, withOpenGates, withLargeTables)
+	}, withLargeTables)
 }
 
 func TestCursorThatIsTooOldIsRefused(t *testing.T) {
@@ -234,7 +236,7 @@ func TestCursorThatIsTooOldIsRefused(t *testing.T) {
 		age(s)
 		s.requireWatchError(w, codes.OutOfRange)
 		s.Empty(w.Events)
-	}, withOpenGates, withLogHoldBytes(256<<10), withNodeOptions(func(options *node.Options) { options.Config.WatchRetention = 20 * time.Second }))
+	}, withLogHoldBytes(256<<10), withNodeOptions(func(options *node.Options) { options.Config.WatchRetention = 20 * time.Second }))
 }
 
 func TestRandomFaultsWithWatchers(t *testing.T) {
@@ -242,7 +244,9 @@ func TestRandomFaultsWithWatchers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
-			withOpenGates(&options)
+			if options.InitialVersion = ids.MaxClusterVersion; seed%2 == 0 {
+				withOpenGates(&options) // Followers then start watches too.
+			}
 			withNodeOptions(func(options *node.Options) { options.Config.LogHoldBytes = 1 << 30 })(&options)
 			c, hasTransactions := NewCluster(t, options), seed%3 == 0
 			if c.StartWorkload(); hasTransactions {

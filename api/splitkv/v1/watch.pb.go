@@ -299,7 +299,9 @@ const file_api_splitkv_v1_watch_proto_rawDesc = "" +
 	"\rKIND_EXISTING\x10\x01\x12\f\n" +
 	"\bKIND_PUT\x10\x02\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x03\x12\x0f\n" +
-	"\vKIND_EXPIRE\x10\x04B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"\vKIND_EXPIRE\x10\x042G\n" +
+	"\x05Watch\x12>\n" +
+	"\x05Watch\x12\x18.splitkv.v1.WatchRequest\x1a\x19.splitkv.v1.WatchResponse0\x01B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_watch_proto_rawDescOnce sync.Once
@@ -326,8 +328,10 @@ var file_api_splitkv_v1_watch_proto_depIdxs = []int32{
 	3, // 0: splitkv.v1.WatchResponse.events:type_name -> splitkv.v1.WatchEvent
 	0, // 1: splitkv.v1.WatchEvent.kind:type_name -> splitkv.v1.WatchEvent.Kind
 	4, // 2: splitkv.v1.WatchEvent.record:type_name -> splitkv.v1.Record
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
+	1, // 3: splitkv.v1.Watch.Watch:input_type -> splitkv.v1.WatchRequest
+	2, // 4: splitkv.v1.Watch.Watch:output_type -> splitkv.v1.WatchResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -347,7 +351,7 @@ func file_api_splitkv_v1_watch_proto_init() {
 			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_splitkv_v1_watch_proto_goTypes,
 		DependencyIndexes: file_api_splitkv_v1_watch_proto_depIdxs,

@@ -28,7 +28,7 @@ const (
 	FeatureTransactions = Feature(ClusterVersion3)
 
 	// FeatureWatch allows watches, and the logged expiries that they need.
-	FeatureWatch = Feature(DevelopmentClusterVersion)
+	FeatureWatch = Feature(ClusterVersion3)
 
 	// FeatureFollowerReads allows a follower to ask its leader for a read index.
 	FeatureFollowerReads = Feature(DevelopmentClusterVersion)

@@ -106,6 +106,7 @@ func (b *Budget) ListPools() map[string]*Pool {
 	return map[string]*Pool{
 		"requests": b.Requests, "responses": b.Responses, "queues": b.Queues,
 		"retries": b.Retries, "unapplied_entries": b.UnappliedEntries, "streams": b.Streams,
+		"watch_events": b.WatchEvents, "expiry_indexes": b.ExpiryIndexes,
 	}
 }
 

@@ -46,6 +46,8 @@ var accessTable = map[string]access{
 	pb.KV_Increment_FullMethodName: writeAccess,
 	pb.KV_Txn_FullMethodName:       writeAccess,
 
+	pb.Watch_Watch_FullMethodName: readAccess,
+
 	pb.Admin_GetCluster_FullMethodName:     inspectAccess,
 	pb.Admin_GetNode_FullMethodName:        inspectAccess,
 	pb.Admin_ListShards_FullMethodName:     inspectAccess,

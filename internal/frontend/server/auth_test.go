@@ -25,6 +25,7 @@ import (
 func TestAccessTableCoversEveryMethod(t *testing.T) {
 	for service, leastRole := range map[*grpc.ServiceDesc]security.Role{
 		&pb.KV_ServiceDesc:                 security.RoleReadOnly,
+		&pb.Watch_ServiceDesc:              security.RoleReadOnly,
 		&pb.Admin_ServiceDesc:              security.RoleAdmin,
 		&formationpb.Formation_ServiceDesc: security.RoleNode,
 	} {

@@ -80,8 +80,11 @@ func (s *Server) admitStream(service any, stream grpc.ServerStream, info *grpc.S
 	}
 	receiver := &messageReceiver{ctx: ctx, caller: caller, maxBytes: rpc.RequestWindowBytes}
 	defer receiver.close()
-	if info.FullMethod == pb.KV_Stream_FullMethodName {
+	switch info.FullMethod {
+	case pb.KV_Stream_FullMethodName:
 		receiver.maxBytes = rpc.MaxMessageBytes
+	case pb.Watch_Watch_FullMethodName:
+		receiver.maxBytes = maxUnaryKVBytes
 	}
 	charged := chargedStream{stream, receiver.receiveSingle}
 	if info.IsClientStream {

@@ -33,6 +33,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/node/fanin"
+	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -76,6 +77,8 @@ type Options struct {
 	Budget      *budget.Budget
 	// GetIdentity returns the zero Identity until the node is a member.
 	GetIdentity func() rpc.Identity
+	// OpenWatch is called only after Start.
+	OpenWatch func(*pb.WatchRequest) (*watch.Watcher, error)
 	// SampleMemberAddresses, if set, supplies rpc.Welcome.MemberAddresses.
 	SampleMemberAddresses func() []string
 	// RecordCall, if set, follows each audited call.
@@ -130,6 +133,7 @@ func New(options Options) *Server {
 		grpc.StreamInterceptor(s.admitStream),
 	)...)
 	pb.RegisterKVServer(s, &kvService{server: s})
+	pb.RegisterWatchServer(s, &watchService{server: s})
 	reflection.Register(s.grpc)
 	return s
 }

@@ -235,3 +235,12 @@ func (s *Selector) MarkClosed(node *Node, now time.Duration) {
 func (s *Selector) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
+
+// ListAddresses returns the addresses of the endpoints, and of the nodes that the Selector has learned.
+func (s *Selector) ListAddresses() []string {
+	addresses := make([]string, len(s.nodes))
+	for index, node := range s.nodes {
+		addresses[index] = node.Address
+	}
+	return addresses
+}

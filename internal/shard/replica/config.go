@@ -40,7 +40,8 @@ func (c Config) WithDefaults() Config {
 		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
 		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),
 		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
-		WatchRetention:         cmp.Or(c.WatchRetention, time.Hour),
+		// A watched on-sale logs about 10 GiB in this time.
+		WatchRetention: cmp.Or(c.WatchRetention, 15*time.Minute),
 		// 16 replicas with 2,000 writes/s each log about 34 GiB an hour. A start reads the whole log.
 		LogHoldBytes: cmp.Or(c.LogHoldBytes, 48<<30),
 	}

@@ -43,6 +43,15 @@ func (k *leaseKeeper) getWatchedRanges() keys.RangeSet {
 	return k.ranges
 }
 
+// getClusterVersion corrects the node's knowledge, which can lag: a lease proves the version whose entries can hold expiries.
+func (k *leaseKeeper) getClusterVersion() ids.ClusterVersion {
+	version := k.leader.shared.Host.GetClusterVersion()
+	if k.leader.replica.applied.WatchLease != nil {
+		return max(version, ids.ClusterVersion(ids.FeatureWatch))
+	}
+	return version
+}
+
 func (k *leaseKeeper) receiveRenewal(renewal *peerpb.WatchRenewal) {
 	l := k.leader
 	l.replica.wake()

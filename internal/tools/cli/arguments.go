@@ -70,6 +70,17 @@ func (r *rangeFlags) parseRange() (keys.Range, error) {
 	return bounds.Intersect(prefixed), nil
 }
 
+// parseRangeWithPrefix is parseRange for a command whose optional argument is the prefix.
+func (r *rangeFlags) parseRangeWithPrefix(arguments []string) (keys.Range, error) {
+	if len(arguments) > 0 {
+		if r.prefix != "" {
+			return keys.Range{}, newUsageError("give PREFIX or --prefix, not both")
+		}
+		r.prefix = arguments[0]
+	}
+	return r.parseRange()
+}
+
 // openInput opens a file, or standard input if path is "-".
 func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if path == "-" {

@@ -11,7 +11,7 @@ import (
 
 func newDataCommands(options *globalOptions) []*cobra.Command {
 	return []*cobra.Command{
-		newGetCommand(options), newScanCommand(options),
+		newGetCommand(options), newScanCommand(options), newWatchCommand(options),
 		newPutCommand(options), newDeleteCommand(options), newIncrCommand(options),
 		newTTLCommand(options), newTxnCommand(options),
 		newImportCommand(options), newExportCommand(options), newBackupCommand(options), newRestoreCommand(options),

@@ -69,13 +69,7 @@ Each partition is one snapshot; the whole scan is not.`,
 	limit := command.Flags().Uint32("limit", 0, "the most records to print; 0 means all")
 	keysOnly := command.Flags().Bool("keys-only", false, "read and print no values")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if len(arguments) > 0 {
-			if selection.prefix != "" {
-				return newUsageError("give PREFIX or --prefix, not both")
-			}
-			selection.prefix = arguments[0]
-		}
-		span, err := selection.parseRange()
+		span, err := selection.parseRangeWithPrefix(arguments)
 		if err != nil {
 			return err
 		}

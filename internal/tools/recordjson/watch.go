@@ -1,0 +1,28 @@
+package recordjson
+
+import (
+	"io"
+	"time"
+
+	"github.com/finchline/splitkv/client"
+)
+
+// WriteEventLine writes one line for an event whose kind has the given name.
+func WriteEventLine(output io.Writer, name string, record client.Record) error {
+	_, err := writeEncoded(output, record.Key, struct {
+		Event string `json:"event"`
+		Record
+	}{name, NewRecord(record)})
+	return err
+}
+
+// WriteCursorLine writes the line that follows the events of changes.
+func WriteCursorLine(output io.Writer, changes client.Changes) error {
+	_, err := writeEncoded(output, "", struct {
+		Event          string    `json:"event"`
+		Cursor         string    `json:"cursor"`
+		Established    bool      `json:"established"`
+		CompleteBefore time.Time `json:"complete_before,omitzero"`
+	}{"cursor", changes.Cursor, changes.Established, changes.CompleteBefore.UTC()})
+	return err
+}
