@@ -13,7 +13,7 @@ read the old value. That needed no other fault, and one proposal was enough, eve
 | Gap | Fix |
 |---|---|
 | It logs past the position that its peers hold, so none notices | Messages carry a *round* for each peer, which rises only when that peer echoes it. An echo of a round that the process has not sent proves the restore |
-| It recovers, but keeps the new entries | A replica that restarts its recovery stops, deletes the uncommitted entries that this process proposed, and returns as a damaged one does. The checksums below have replaced this |
+| It recovers, but keeps the new entries | A replica that restarts its recovery stops, deletes the uncommitted entries that this process proposed, and returns as a damaged one does. From cluster version 3 on, the checksums below replace this |
 | A follower that is still in the term accepts them before the leader hears its echo | Once a connection has ended, or the follower has restarted, it drops replica messages below the round that it held then |
 
 **Safety.**
@@ -49,7 +49,7 @@ are evidence about a process, and are lost with a process or its peers' memory. 
 
 Raft infers that two logs match from an append's previous entry and from a vote; recovery does so from its floor.
 So an append carries the checksum of its previous entry, and votes, recovery messages and their replies that of the sender's last. The longer log
-compares. A commit hint only answers a pre-vote message that has passed. `recovery.LogMatcher` decides:
+compares. `recovery.LogMatcher` decides:
 
 | The receiver's entry has the same term and index, other data, and is | It |
 |---|---|
@@ -59,8 +59,8 @@ compares. A commit hint only answers a pre-vote message that has passed. `recove
 
 The catalog holds the last term that a replica led, so the check needs no memory of a process, and a crash before the deletion only repeats it.
 
-A log keeps the checksum of its last truncated entry in memory. After a restart or a snapshot it may know only the ID. A proposer that knows of no commit then deletes the entry only if
-a later one has committed without it, which costs an intact replica a snapshot, but no write a copy that it needs. Otherwise the entry passes unchecked.
+A log keeps the checksum of its last truncated entry in memory. After a restart it may know only the ID. A proposer that knows of no commit then deletes the entry only if
+a later one has committed without it, which costs an intact replica a snapshot, but no write a copy that it needs.
 
 **What failed.** At first a proposer deleted every entry that the sender had truncated, which seemed rare. It hit intact replicas in 7 of 100 random seeds: a killed leader loses
 its last commit index, and a follower of an idle shard truncates through its last entry.
@@ -82,9 +82,27 @@ forgotten ones had the longer log, won, and made it delete them. Those cases now
 
 **Cost.** About 16 bytes on each append and vote, and one catalog record for each term that a replica leads. An entry that is not yet synced is checksummed once more for each append that follows it.
 
+## Third fix: the entries that no checksum covered
+
+A model that had not written the second fix reproduced its two remainders in the simulation, and found two more by reading.
+
+| Gap | Shown | Fix |
+|---|---|---|
+| 7502f6a sends no checksums, and the second fix had removed the deletion that followed a proof by rounds. During an upgrade, that was worse than 7502f6a | a stale value in 8 of 8 runs | Below cluster version 3, the proof deletes the uncommitted entries of the last term that the replica led. The catalog has that term, so this also covers a restart, which 7502f6a did not |
+| Both peers had truncated the forgotten entries and restarted, so they knew only an ID, and elected the longer log | a stale value in 6 of 6 seeds | The applied state holds its entry's checksum, and gives it to the log at a start and with a snapshot. A log is never truncated past its store, so the checksum is known, or a later entry has committed |
+| Raft commits its own log instead of a snapshot whose term and index that log holds | by reading `raft.restore` | The snapshot's checksum is compared first |
+| A commit hint can follow a pre-vote that passed only because the other log was shorter | by reading | The hint carries a checksum. A proposer drops one that has only an ID |
+
+**Rejected.** The catalog could hold the truncated entry's checksum without a gate, but a snapshot would need a second field. Treating an append of 7502f6a like one
+after a truncation would cover some reboots, but every leader that is killed during an upgrade would then verify or replace all its stores.
+
+**Cost.** One more CRC-32C of each applied entry, which was not measured, and 6 bytes in each stored state.
+
 ## What remains
 
 A resumed leader and a follower without evidence form a majority, and commit. [No node can detect that](bug-limit-3-undetected-old-disks.md#what-no-node-can-detect).
 A voter that returns later with other committed entries refuses their appends where the checksums differ, but cannot undo the loss.
-An entry of which a peer knows only the ID, such as a snapshot's, is checked by rounds alone until a later entry commits.
-7502f6a sends no checksums, so beside it only the rounds and the hypervisor's counter apply.
+
+Beside voters of 7502f6a, a resumed leader keeps divergent entries if it reboots before it is told, or first meets a peer that has only the forgotten entries, as on
+7502f6a itself. Those voters elect it without a word about their entries' data, so no change to the upgraded node can prevent it; finishing the upgrade does.
+`TestKnownBugResumedLeaderBesideReleasedPeersWithoutProof` shows both, by removing the checksums from messages.

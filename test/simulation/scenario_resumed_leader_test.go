@@ -3,17 +3,22 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // snapshotLeader returns a second run of s's seed, which is in the same state if s is new.
 // Its leader is a snapshot of s.leader's machine, with the memory of the process.
 func (s *scenario) snapshotLeader() *scenario {
-	snapshot := newScenario(s.t.(*testing.T), s.options.Seed, nil)
+	snapshot := newScenario(s.t.(*testing.T), s.options.Seed, []scenarioOption{func(o *Options) { *o = s.options }})
 	s.Equal(s.TraceHash(), snapshot.TraceHash())
 	return snapshot
 }
@@ -41,6 +46,9 @@ func (s *scenario) resumeLeader(snapshot *scenario, restore leaderRestore) {
 			clear(from.monitor.shards) // It sees the messages of only one run.
 			if match(p) {
 				message := from.Network.decodePacket(p)
+				if restore.hasReleasedPeers && message.Replica != nil {
+					message.Replica.EntryChecksum, message.Replica.IsConflict = nil, false
+				}
 				to.FindMachine(p.toID).Call(func(n *node.Node) { n.Receive(p.fromID, []*peerpb.Message{message}) })
 			}
 			return false
@@ -105,6 +113,36 @@ type leaderRestore struct {
 	reachesOnlyOther bool
 	// isOneWay means that the leader gets no message from s.other between the snapshot and the restore.
 	isOneWay bool
+	// hasReleasedPeers means that the peers neither send nor get checksums, like nodes of 7502f6a.
+	hasReleasedPeers bool
+	// truncatesPeers means that the peers elect no leader, and restart with empty logs.
+	truncatesPeers bool
+}
+
+func (r leaderRestore) listOptions() (options []scenarioOption) {
+	if r.truncatesPeers {
+		options = append(options, withLogHoldBytes(2<<10))
+	}
+	if r.hasReleasedPeers {
+		options = append(options, func(o *Options) { o.InitialVersion = ids.ClusterVersion2 })
+	}
+	return options
+}
+
+// freeParentSegments reboots m, which logs a few records each time, until no segment holds an entry of the parent.
+func (s *scenario) freeParentSegments(m *Machine) {
+	s.waitForSuccess("the log knows only the ID of its last entry", func() error {
+		reboot(m)
+		m.Start()
+		s.RunFor(2 * time.Second)
+		log := s.openLogCopy(m).Group(ids.ShardID(s.parentID))
+		if _, err := log.GetEntryChecksum(log.LastEntry()); err == nil {
+			return fmt.Errorf("the log has the checksum of entry %v", log.LastEntry())
+		}
+		return nil
+	})
+	m.Kill()
+	m.Start()
 }
 
 // restoreLeader returns the result of readFromEachLeader.
@@ -126,6 +164,9 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 	for count := 1; count < cmp.Or(restore.forgottenCount, 3); count++ {
 		s.executeThrough(s.leader, NewPut(rightKey, "1"))
 	}
+	if restore.truncatesPeers { // They learn of the last commit.
+		s.RunFor(time.Second)
+	}
 	if s.leader.LosePower(false); restore.isVoterDown {
 		s.follower.Kill()
 	}
@@ -143,6 +184,11 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 	if restore.cutsAllPower {
 		rebootPeers()
 	}
+	if restore.truncatesPeers {
+		s.Network.Isolate(s.other)
+		s.freeParentSegments(s.follower)
+		s.freeParentSegments(s.other)
+	}
 	if restore.restartsOther {
 		s.other.Kill()
 		s.other.Start()
@@ -159,6 +205,7 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 	}
 	s.resumeLeader(snapshot, restore)
 	s.RunFor(5 * time.Second)
+	s.Network.Heal()
 	s.follower.Start()
 	s.RunFor(5 * time.Second)
 	return s.readFromEachLeader(snapshot)
@@ -186,14 +233,56 @@ func TestResumedLeaderDiscardsItsUncommittedEntries(t *testing.T) {
 		"followers have only the forgotten entry":   {writeCount: 60, forgottenCount: 1, isImmediate: true, hidesDisconnection: true},
 		"first peer has only the forgotten entries": {writeCount: 60, isOtherUninformed: true, reachesOnlyOther: true},
 		"only the hypervisor has evidence":          {isVoterDown: true, isOtherUninformed: true, isReported: true},
+
+		"peers have truncated the forgotten entries": {writeCount: 60, endLeader: reboot, truncatesPeers: true},
+
+		"released peers":                        {hasReleasedPeers: true, writeCount: 60},
+		"released peers, a voter down":          {hasReleasedPeers: true, writeCount: 60, isVoterDown: true},
+		"released peers, restart":               {hasReleasedPeers: true, writeCount: 60, endLeader: (*Machine).Kill},
+		"released peers, restart, a voter down": {hasReleasedPeers: true, writeCount: 60, endLeader: (*Machine).Kill, isVoterDown: true},
 	} {
 		for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
 			runParallel(t, fmt.Sprint(name, "/seed=", seed), func(t *testing.T) {
-				s := newScenario(t, seed, nil)
+				s := newScenario(t, seed, restore.listOptions())
 				s.Equal([]string{"1", "1", "1"}, s.restoreLeader(restore))
 			})
 		}
 	}
+}
+
+// Nodes of 7502f6a tell nothing of their entries' data, so only their rounds and positions can prove a restore.
+func TestKnownBugResumedLeaderBesideReleasedPeersWithoutProof(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]leaderRestore{
+		"leader reboots": {hasReleasedPeers: true, writeCount: 60, endLeader: reboot},
+		"first peer has only the forgotten entries": {hasReleasedPeers: true, writeCount: 60, isOtherUninformed: true, reachesOnlyOther: true},
+	} {
+		runParallel(t, name, func(t *testing.T) {
+			values := newScenario(t, *firstSeed, restore.listOptions()).restoreLeader(restore)
+			knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"), fmt.Sprint("the leaders read ", values))
+		})
+	}
+}
+
+func TestReplicaKnowsChecksumOfItsSnapshotsEntry(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.other.Kill()
+		s.fillSegments(200 << 10)
+		s.True(s.restartAndCatchUp(s.other))
+		preVotes := s.Network.Drop(func(p *Packet) bool {
+			message := p.Message.Replica
+			return p.From == s.other && message.GetShardId() == s.parentID && message.GetRaft().GetType() == int32(raftpb.MsgPreVote)
+		})
+		s.Network.Isolate(s.other)
+		s.WaitUntil("the replica campaigns", func() bool { return len(preVotes.Packets) > 0 })
+		preVotes.Release()
+
+		log := s.openLogCopy(s.leader).Group(ids.ShardID(s.parentID))
+		expected, err := log.GetEntryChecksum(log.LastEntry())
+		s.NoError(err)
+		s.Zero(s.openLogCopy(s.other).Group(ids.ShardID(s.parentID)).BytesAfter(0), "no entry follows the snapshot")
+		s.Equal(expected, preVotes.Packets[0].Message.Replica.EntryChecksum.Checksum)
+	}, withLogHoldBytes(2<<10))
 }
 
 // reportConflict answers an append as a replica does that holds other data for its last entry.
@@ -210,6 +299,13 @@ func (s *scenario) reportConflict(p *Packet) {
 
 // An intact leader may discard proposals that no peer can confirm, or recover because a peer's record of its epoch is too high.
 func TestDiscardedProposalsOfIntactNodesLoseNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, version := range []ids.ClusterVersion{ids.ClusterVersion2, ids.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { accuseIntactNodes(t, version) })
+	}
+}
+
+func accuseIntactNodes(t *testing.T, version ids.ClusterVersion) {
 	runScenarios(t, nameVariants("leader", "every node", "leader at a cutover"), func(s *scenario, variant string) {
 		s.StartWorkload()
 		for index := range uint64(4) {
@@ -228,7 +324,9 @@ func TestDiscardedProposalsOfIntactNodesLoseNoWrite(t *testing.T) {
 				s.RunFor(100 * time.Microsecond)
 			}
 			s.WaitUntil("the leader proposes", func() bool { return len(appends.Packets) > 0 })
-			s.reportConflict(appends.Packets[len(appends.Packets)-1])
+			if version.Allows(ids.FeatureEntryChecksums) { // Otherwise the newer epoch makes it discard.
+				s.reportConflict(appends.Packets[len(appends.Packets)-1])
+			}
 			appends.Release()
 			for _, m := range s.Machines {
 				if m == leader || variant == "every node" {
@@ -237,5 +335,5 @@ func TestDiscardedProposalsOfIntactNodesLoseNoWrite(t *testing.T) {
 			}
 		}
 		s.RunFor(time.Second)
-	})
+	}, func(o *Options) { o.InitialVersion = version })
 }

@@ -27,6 +27,9 @@ const (
 	// FeatureTransactions allows transactions across partitions.
 	FeatureTransactions = Feature(ClusterVersion3)
 
+	// FeatureEntryChecksums allows the checksum in a shard's applied state. Every node then compares checksums.
+	FeatureEntryChecksums = Feature(ClusterVersion3)
+
 	// FeatureWatch allows watches, and the logged expiries that they need.
 	FeatureWatch = Feature(ClusterVersion3)
 

@@ -216,6 +216,8 @@ type Applied struct {
 	Shard         *v1.Shard              `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The term of the entry at the store's index.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The CRC-32C of that entry's data, or zero if it is unknown. Cluster version 3.
+	EntryChecksum uint32 `protobuf:"fixed32,100,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
 	// The highest record version assigned.
 	LastVersion uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// As in ShardStatus.split.
@@ -278,6 +280,13 @@ func (x *Applied) GetShard() *v1.Shard {
 func (x *Applied) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Applied) GetEntryChecksum() uint32 {
+	if x != nil {
+		return x.EntryChecksum
 	}
 	return 0
 }
@@ -1433,11 +1442,12 @@ var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\xe8\x02\n" +
+	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\x8f\x03\n" +
 	"\aApplied\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12%\n" +
+	"\x0eentry_checksum\x18d \x01(\aR\rentryChecksum\x12!\n" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12'\n" +
 	"\x05split\x18\x05 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12\x1f\n" +
 	"\vretry_table\x18\x06 \x01(\fR\n" +

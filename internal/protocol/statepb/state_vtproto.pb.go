@@ -29,6 +29,7 @@ func (m *Applied) CloneVT() *Applied {
 	r := new(Applied)
 	r.FormatVersion = m.FormatVersion
 	r.Term = m.Term
+	r.EntryChecksum = m.EntryChecksum
 	r.LastVersion = m.LastVersion
 	r.LatestExpiryMicros = m.LatestExpiryMicros
 	r.WatchLease = m.WatchLease.CloneVT()
@@ -535,6 +536,9 @@ func (this *Applied) EqualVT(that *Applied) bool {
 		return false
 	}
 	if !this.WatchLease.EqualVT(that.WatchLease) {
+		return false
+	}
+	if this.EntryChecksum != that.EntryChecksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1244,6 +1248,14 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntryChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.EntryChecksum))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa5
 	}
 	if m.WatchLease != nil {
 		size, err := m.WatchLease.MarshalToSizedBufferVT(dAtA[:i])
@@ -2463,6 +2475,9 @@ func (m *Applied) SizeVT() (n int) {
 		l = m.WatchLease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EntryChecksum != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3231,6 +3246,16 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryChecksum", wireType)
+			}
+			m.EntryChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EntryChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5979,6 +6004,16 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryChecksum", wireType)
+			}
+			m.EntryChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EntryChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ const (
 	AcceptMessage Action = iota
 	// ReportConflict drops the message, and tells its sender the local checksum.
 	ReportConflict
-	// DropMessage is ReportConflict for a message that is itself such a report.
+	// DropMessage is ReportConflict for a message that is itself such a report, or that nothing confirms.
 	DropMessage
 	// DiscardEntries deletes the uncommitted entries of the conflict's term. The replica then recovers like an old disk.
 	DiscardEntries
@@ -59,6 +59,9 @@ func (m *LogMatcher) DescribeEntry(message *peerpb.ReplicaMessage, unlogged []*r
 		return m.readChecksum(previous)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		return m.readChecksum(m.Log.LastEntry())
+	}
+	if hint := message.CommitHint; hint != nil {
+		return m.readChecksum(ids.EntryID{Term: ids.Term(hint.Term), Index: ids.Index(hint.Index)})
 	}
 	if message.RecoveryQuery != nil || message.RecoveryReply != nil {
 		return m.readChecksum(m.Log.LastEntry())
@@ -94,9 +97,12 @@ func (m *LogMatcher) CheckMessage(message *peerpb.ReplicaMessage, commit ids.Ind
 	}
 	local := m.readChecksum(ids.EntryID{Term: ids.Term(remote.Term), Index: ids.Index(remote.Index)})
 	isUncommitted, isProposer := ids.Index(remote.Index) > commit, ids.Term(remote.Term) == m.LedTerm
+	messageType := raftpb.MessageType(message.Raft.GetType())
 	switch {
-	case local == nil || local.IsTruncated || local.EqualVT(remote):
+	case local == nil || local.IsTruncated || local.Checksum == remote.Checksum: // An empty entry begins its term, and replaces none.
 		return AcceptMessage, local
+	case remote.IsTruncated && isUncommitted && isProposer && message.CommitHint != nil:
+		return DropMessage, local
 	case remote.IsTruncated && isUncommitted && isProposer && len(message.Raft.GetEntries()) > 0 && message.Raft.Commit > remote.Index:
 		// Nothing confirms the proposal. A quorum of others holds it, because the next entry has committed without this replica.
 		return DiscardEntries, local
@@ -104,7 +110,7 @@ func (m *LogMatcher) CheckMessage(message *peerpb.ReplicaMessage, commit ids.Ind
 		return AcceptMessage, local
 	case isUncommitted && isProposer:
 		return RecoverNode, local
-	case isUncommitted && raftpb.MessageType(message.Raft.GetType()) == raftpb.MsgApp && message.Raft.Term > uint64(m.Log.LastEntry().Term):
+	case isUncommitted && (messageType == raftpb.MsgApp || messageType == raftpb.MsgSnap) && message.Raft.Term > uint64(m.Log.LastEntry().Term):
 		return DiscardEntries, local // The leader of a later term has every committed entry.
 	case message.IsConflict:
 		return DropMessage, local

@@ -73,6 +73,10 @@ func TestConflictIsResolvedByProposerOrLaterLeader(t *testing.T) {
 		"entry after a truncated one":                  {newAppend(3, truncated, localData), AcceptMessage, AcceptMessage},
 		"entry from the term's leader":                 {newAppend(2, equal, otherData), RecoverNode, ReportConflict},
 		"entry from a later leader":                    {newAppend(3, equal, otherData), RecoverNode, DiscardEntries},
+		"snapshot from a later leader": {
+			&peerpb.ReplicaMessage{Raft: &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: 3}, EntryChecksum: different}, RecoverNode, DiscardEntries,
+		},
+		"commit hint for a truncated entry": {&peerpb.ReplicaMessage{CommitHint: &peerpb.CommitHint{}, EntryChecksum: truncated}, DropMessage, AcceptMessage},
 	} {
 		for ledTerm, expected := range map[ids.Term]Action{2: test.expectedOfProposer, 0: test.expectedOfOther} {
 			action, _ := (&LogMatcher{Log: testLog, LedTerm: ledTerm}).CheckMessage(test.message, commit)
@@ -88,6 +92,11 @@ func TestAppendDescribesPreviousEntryBeforeItIsLogged(t *testing.T) {
 		message := &peerpb.ReplicaMessage{Raft: &peerpb.Raft{Type: int32(raftpb.MsgApp), LogTerm: 2, Index: index}}
 		require.True(t, newEntryChecksum(2, index, data).EqualVT(matcher.DescribeEntry(message, unlogged)))
 	}
+}
+
+func TestCommitHintDescribesItsEntry(t *testing.T) {
+	hint := &peerpb.ReplicaMessage{CommitHint: &peerpb.CommitHint{Term: 2, Index: 3}}
+	require.True(t, newEntryChecksum(2, 3, localData).EqualVT((&LogMatcher{Log: testLog}).DescribeEntry(hint, nil)))
 }
 
 func TestDiscardRetainsCommittedEntriesAndEarlierTerms(t *testing.T) {

@@ -186,7 +186,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	case id.Index <= a.Entry.Index: // a snapshot overtook it
 		return nil
 	case a.IsFrozen(): // the fence: no entry after a cutover has any effect
-		a.Entry = id
+		a.Entry, a.EntryChecksum = id, a.shared.computeStoredChecksum(logged)
 		return nil
 	case a.store.IsBacklogged():
 		return errWait
@@ -216,7 +216,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	if err := entry.ApplyResults(a.retries, next.LogTime); err != nil {
 		return err
 	}
-	next.Txns = a.txns.GetTable()
+	next.Txns, next.EntryChecksum = a.txns.GetTable(), a.shared.computeStoredChecksum(logged)
 
 	switch a.Applied = next; {
 	case a.Split != previous.Split:

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -23,6 +25,14 @@ func (g *group) recordLedTerm() {
 	g.replica.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 		batch.Edit(g.replica.shardID, func(record *statepb.Catalog) { record.LedTerm = uint64(g.term) })
 	})
+}
+
+// computeStoredChecksum returns the Applied.EntryChecksum of entry.
+func (s *Shared) computeStoredChecksum(entry *raftpb.Entry) uint32 {
+	if !s.Host.GetClusterVersion().Allows(ids.FeatureEntryChecksums) {
+		return 0
+	}
+	return raftlog.ComputeEntryChecksum(entry.Data)
 }
 
 // checkLogsMatch reports whether the replica may handle message.
@@ -45,11 +55,34 @@ func (r *Replica) checkLogsMatch(from ids.NodeID, message *peerpb.ReplicaMessage
 		r.returnToFollower()
 		r.recovery.restart()
 		r.processBatch()
-		// Raft cannot shorten the log of a running member, so the replica closes, and returns as a damaged one does.
-		g.discardedTerm = ids.Term(local.Term)
-		r.shared.LifeCycle.MarkCorrupt(r, errDivergentEntries)
+		g.stopAndDiscard(ids.Term(local.Term))
 	}
 	return false
+}
+
+// checkSnapshotMatches is checkLogsMatch for a snapshot. If the log has its entry's ID, Raft would commit the log instead.
+func (r *Replica) checkSnapshotMatches(installation *Installation) bool {
+	state, offer := installation.State, installation.Offer
+	return state.EntryChecksum == 0 || r.checkLogsMatch(installation.From, &peerpb.ReplicaMessage{
+		FromReplicaId: offer.FromReplicaId, Raft: &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: offer.LeaderTerm},
+		EntryChecksum: &peerpb.EntryChecksum{Term: uint64(state.Entry.Term), Index: uint64(state.Entry.Index), Checksum: state.EntryChecksum},
+	})
+}
+
+// discardUncheckedProposals follows the proof that the node is an old copy. While a peer may compare no checksums,
+// any uncommitted proposal may have replaced a forgotten one. Deleting them only makes the old copy older.
+func (r *Replica) discardUncheckedProposals() {
+	g := r.group
+	if last := g.log.LastEntry(); last.Term == g.matcher.LedTerm && last.Index > g.commit && !recovery.IsSoleVoter(r.applied.Shard, r.id) &&
+		!r.shared.Host.GetClusterVersion().Allows(ids.FeatureEntryChecksums) {
+		g.stopAndDiscard(last.Term)
+	}
+}
+
+// stopAndDiscard closes the replica, because Raft cannot shorten the log of a running member. It returns as a damaged one does.
+func (g *group) stopAndDiscard(term ids.Term) {
+	g.discardedTerm = term
+	g.replica.shared.LifeCycle.MarkCorrupt(g.replica, errDivergentEntries)
 }
 
 // discardEntries deletes the uncommitted entries from discardedTerm on, once the replica is closed.

@@ -46,6 +46,7 @@ func newGroup(r *Replica, isAppointed bool) *group {
 	g := &group{replica: r, log: r.shared.Log.Group(r.shardID), nodes: make(map[ids.ReplicaID]ids.NodeID)}
 	g.lastIndex = g.log.LastEntry().Index
 	g.initialLastIndex = g.lastIndex
+	g.log.SetTruncatedChecksum(r.applied.Entry, r.applied.EntryChecksum)
 	g.matcher = recovery.LogMatcher{Log: g.log, LedTerm: ids.Term(r.shared.Catalog.Get(r.shardID).LedTerm)}
 	g.raft = raftgroup.New(raftgroup.Options{
 		ID: r.id, Log: raftLog{g.log, r}, Applied: r.applied.DescribeForRaft(), Logger: r.logger, IsAppointed: isAppointed,

@@ -38,7 +38,7 @@ func (r *Replica) Install(installation *Installation, done func(error)) {
 	r.queue.Post(func() {
 		sender := ids.ReplicaID(installation.Offer.FromReplicaId)
 		message := raftgroup.DecodeMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
-		if r.closed || installation.Offer.LeaderTerm == 0 || !r.recovery.permitMessage(message) {
+		if r.closed || installation.Offer.LeaderTerm == 0 || !r.checkSnapshotMatches(installation) || !r.recovery.permitMessage(message) {
 			done(errSnapshotIgnored)
 			return
 		}
@@ -75,6 +75,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 		})
 		batch.Write(write)
 	})
+	r.group.log.SetTruncatedChecksum(state.Entry, state.EntryChecksum)
 	r.applied = appliedReport{Applied: state.Applied, store: installation.Store}
 	r.group.raft.SetApplied(state.DescribeForRaft(), nil)
 	r.store.Store(installation.Store)

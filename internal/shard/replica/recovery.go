@@ -66,6 +66,7 @@ func (r *Replica) RestartRecovery(done func()) {
 		r.returnToFollower()
 		r.recovery.restart()
 		r.processBatch()
+		r.discardUncheckedProposals()
 	})
 	r.queue.Post(done)
 }

@@ -24,6 +24,8 @@ type Applied struct {
 	LastVersion  ids.Version
 	LatestExpiry ids.Timestamp
 	Shard        *pb.Shard
+	// EntryChecksum is that of Entry's data, for when the log has dropped it. It is zero if unknown.
+	EntryChecksum uint32
 	// Split is the running split, else the last one of the shard or its parent.
 	Split *pb.Split
 	// Txns is immutable too, and may be nil.
@@ -53,6 +55,7 @@ func (a *Applied) Encode(retryTable []byte) []byte {
 		FormatVersion:      stateFormatVersion,
 		Shard:              a.Shard,
 		Term:               uint64(a.Entry.Term),
+		EntryChecksum:      a.EntryChecksum,
 		LastVersion:        uint64(a.LastVersion),
 		LatestExpiryMicros: int64(a.LatestExpiry),
 		Split:              a.Split,
@@ -121,6 +124,8 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 			Split:        stored.Split,
 			WatchLease:   stored.WatchLease,
 			Txns:         txns,
+
+			EntryChecksum: stored.EntryChecksum,
 		},
 		Retries: retries,
 	}, nil

@@ -26,6 +26,16 @@ func (g *Group) GetEntryChecksum(id ids.EntryID) (uint32, error) {
 	}
 }
 
+// SetTruncatedChecksum supplies the checksum of the entry id, which a restart or a snapshot may have left unknown.
+// It has no effect if checksum is zero, or id is not the last truncated entry.
+func (g *Group) SetTruncatedChecksum(id ids.EntryID, checksum uint32) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if id == g.truncated && checksum != 0 {
+		g.droppedEntry, g.droppedChecksum = id, checksum
+	}
+}
+
 // retainChecksum requires g.mu, and precedes the truncation through last.
 func (g *Group) retainChecksum(last ids.EntryID) {
 	if checksum, isLive := g.findLiveChecksum(last); isLive {
