@@ -55,15 +55,19 @@ func (r *run) injectFault() {
 	case "kill all":
 		runParallel(nodeCount, func(index int) { r.checkSteps(r.restartNode(index)) })
 	case "overload":
-		deadline := time.Now().Add(2 * time.Second)
-		runParallel(4000, func(int) {
-			for time.Now().Before(deadline) {
-				r.sendRequest()
-				time.Sleep(20 * time.Millisecond)
-			}
-		})
+		r.sendOverload()
 	}
 	time.Sleep(rand.N(3 * time.Second))
+}
+
+func (r *run) sendOverload() {
+	deadline := time.Now().Add(2 * time.Second)
+	runParallel(4000, func(int) {
+		for time.Now().Before(deadline) {
+			r.sendRequest()
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
 }
 
 // swapDisk copies the disk at first. From then on the node alternates between two disks that diverge.

@@ -72,17 +72,24 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// upgradedSuffix extends the path of a data directory to that of the file that selects the current release.
+const upgradedSuffix = ".upgraded"
+
+// newReleaseSelector returns a binary that runs the previous release, unless that file exists.
+func newReleaseSelector(t *testing.T) string {
+	// The fifth argument of a node is its data directory.
+	return harness.WrapBinary(t, fmt.Sprintf(`[ -e "$5%s" ] || exec '%s' "$@"`, upgradedSuffix, harness.BuildRelease(t, harness.PreviousRelease)))
+}
+
 // TestRollingUpgrade upgrades the nodes in turn, between the faults of the run's first half.
 func TestRollingUpgrade(t *testing.T) {
 	skipWithoutDuration(t)
-	// The fifth argument of a node is its data directory.
-	selector := fmt.Sprintf(`[ -e "$5.upgraded" ] || exec '%s' "$@"`, harness.BuildRelease(t, harness.PreviousRelease))
-	r := startRun(t, localcluster.Options{Binary: harness.WrapBinary(t, selector), NodeArguments: []string{"--disk-throttle", "16MB"}})
+	r := startRun(t, localcluster.Options{Binary: newReleaseSelector(t), NodeArguments: []string{"--disk-throttle", "16MB"}})
 	upgradedCount := 0
 	r.recordAndCheck(func() {
 		if r.injectFault(); upgradedCount < nodeCount && time.Since(r.start) > *duration*time.Duration(upgradedCount+1)/(2*nodeCount) {
 			r.logEvent("upgrade", upgradedCount)
-			r.checkSteps(os.WriteFile(r.cluster.NodeDirectory(upgradedCount)+".upgraded", nil, 0o600),
+			r.checkSteps(os.WriteFile(r.cluster.NodeDirectory(upgradedCount)+upgradedSuffix, nil, 0o600),
 				r.cluster.Stop(upgradedCount), r.restartNode(upgradedCount))
 			upgradedCount++
 		}
