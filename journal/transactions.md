@@ -1,0 +1,85 @@
+# Transactions across partitions
+
+## Problem
+
+A checkout changes seats in two sections, an order, the account's order list and its ticket limit. With transactions
+of one partition that took a saga of five sequential writes, and a killed service left sold seats without orders.
+The store keeps one version of each row, and writes within a partition must not get slower.
+[docs/transactions.md](../docs/transactions.md) describes the result. This file has the reasons.
+
+## Decisions
+
+The alternatives in this section were reasoned about, not built.
+
+**The home does not prepare.** It evaluates its part in the step that decides. The caller waits for two commits either way.
+But the decision is now an ordinary write with the caller's write ID and idempotency key, so the retry table, the idempotency
+rows, deadlines, `SettledAt` and their backups apply unchanged, and no decision needs to hold a result. The price is that a
+conflict in the home shows only after the others have locked. So a coordinator whose prepare waits also checks the home.
+
+**Intents and decisions are replicated state in memory, not rows.** As rows, each would be a write and a tombstone in the memory
+tables and files, every plain request would need a second lookup or a filter, and a new leader would scan those tombstones
+inside the pause of a cutover. Now a plain write tests one counter. The costs: each flush stores the whole table, which is
+therefore bounded at 32 MiB; and a read needs the table at exactly its snapshot's index, hence the copy-on-write revisions.
+
+**One version for all records,** the highest that a prepare proposed. `Result.Version` keeps its meaning. It also
+deduplicates prepares without a row: a release raises the shard's last version, so a repeated prepare gets a version above
+the commit's, and is dropped.
+
+**An abort is kept until the attempt's deadline in the home's log time,** after which the home refuses the commit anyway.
+Log time never goes back and children inherit it, so no clock bears on safety. A commit is forgotten once every release has applied.
+
+**Backups resolve intents on the nodes.** The captured states existed together, so the union of their commits decides every
+captured intent. Each node saves that union, and merges the intents into its scan. The backup's format, its command and the restore did not change.
+
+**Waits are outside the replica,** on the leader's node, and simply execute the request again. No replacement of a replica can strand them.
+
+**Reads wait; they do not look past locks.** Asking the homes and including the committed intents is not serializable: a
+transaction that committed after the snapshot may depend, through another partition, on a write that the snapshot lacks.
+
+**A reserved increment returns the stored value plus all reservations.** The stored value alone would omit the caller's own
+previous transaction, whose release may be late. For the same reason, a conflict is answered only after its reservations are released.
+
+## What failed
+
+| First version | Evidence | Change | After |
+|---|---|---|---|
+| Claims held back only new prepares | 1,000 buyers of three seats: 270 simulated ms and 11 to 15 aborts, since woken prepares overtook the earliest waiter | the earliest waiter claims, and every execution yields to it once | 55 ms, 1 or 2 aborts |
+| A coordinator started every transaction | at twice the capacity: 4,638 checkouts/s, a worst second of 233, and 18,859 unknown | a window of 1,024 steps for each shard | 7,634/s, 5,465, and 513 |
+| | | a window of 384 | 6,346/s, 4,468, and 0; not chosen |
+| A waiter aborted all later holders of a shared lock at once | 33 to 50 aborts among 300 checkouts as a counter reached its bound | it waits 20 ms first | 0 to 32 |
+| Waiters kept their credit | by reading: they could hold back the commit that frees them | the leader reports them to the sender | `TestWaitersDoNotHoldBackOtherKeysOfTheirShard` |
+| A waiter subscribed to any local replica | a removed one never reported the release: 710 ms extra | only to a leader | under 100 ms |
+| A follower's read waited on the follower | continuous reservations starved it | it goes to the leader | under 100 ms |
+| A backup omitted a record that expired under a lock | a cycle in the simulation's dependency graph | it keeps the record | |
+| The server took any dropped response with records for a read's | by reading: an applied transaction with a get would have been *rejected* | a version makes it *unknown* | |
+
+A wrong guess: 300 concurrent checkouts took 90 simulated ms, and credits were suspected. The simulation had given each of the
+coordinator's failpoints the latency of a disk. Without that they take 11 to 19 ms.
+
+## Measurements
+
+Three nodes and the driver share three cores of a busy machine, on tmpfs. The overload runs above are single runs of
+`bench onsale --mix checkout --rate 16000 --request-timeout 2s`.
+
+| Case | Result |
+|---|---|
+| `single-key` at 60,000/s, CPU for a write, four alternating runs | before: 30.2, 29.7, 31.0, 31.4 us; after: 30.5, 29.9, 30.2, 31.8 us |
+| One caller, median: a hold with a TTL; a checkout of four partitions in three shards | 1.7 to 1.9 ms; 1.3 to 1.6 ms. The hold waits for a confirmation of the time |
+| 1,000 writes/s, median: the `default` mix; `checkout` | 2.0 ms; 3.6 ms |
+| `checkout` at 8,000/s, which saturates the cores | 320 to 330 us of CPU each. A quarter is the table, most of that in its B-tree |
+| `checkout-one-counter` at 5,000/s | all served; median 9 ms |
+| The same rate at a round trip of 3 ms | only simulated, since the kernel has no netem: each below 50 ms |
+| 1,000 buyers of the same two seats | all answered within 61, 84 and 104 ms |
+| Two unbounded counters in every transaction; 4, 64 and 1,000 callers | 171, 155 and 103 transactions/s |
+| 128 partitions, median: small values; 4 MiB | 3.4 ms; 51 ms |
+
+## What remains
+
+- Merges do not exist yet. A merged child needs the union of its parents' tables, and scenarios in which the merge follows an abort, or falls between two releases.
+- Recovery of a shard that has lost its majority must report the intents whose home it was. The sweeper would abort them.
+- While a home has no majority, its intents block their keys in other shards. That is inherent in two-phase commit.
+- A node that stops does not wait for its releases, so a rolling restart can delay a key by a second.
+- An abort takes about 250 bytes of the table for 11 s. Above 12,000 aborts/s in one shard, they would fill it. A coordinator that has heard the refusal could forget it at once.
+- The steps for one shard share frames and entries, but are separate requests: ten for a checkout.
+- A request that times out behind a lock is rejected as overloaded, so its client also slows its other requests to that shard.
+- `test/replay` and `test/stress` send no transaction across partitions.
