@@ -82,19 +82,8 @@ func (c *call) detachAttempt() {
 	}
 }
 
-// Submit is the asynchronous form of every other method, for callers that keep
-// many requests in flight. It never blocks, and calls done exactly once, within
-// timeout, with the outcome of the whole request rather than of one attempt.
-//
-// The client owns request until then, and overwrites its ID, generation, remaining
-// time and WriteID. done must not block; it may run before Submit returns. A read or load
-// that spans shards is answered for a prefix only, as [pb.Request] describes.
-func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
-	c.startCall(request, timeout, done)
-}
-
 // startCall returns nil if it refused the request.
-func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func(*pb.Response)) *call {
+func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done func(*pb.Response)) *call {
 	request.SetWriteID(nil)
 	if err := request.ValidateFromClient(); err != nil {
 		done(newRejection(ReasonInvalid, err.Error()))
@@ -106,34 +95,34 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 	now := readClock()
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
 	call.RequestBytes, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
-	c.selector.PrepareCall(&call.Call)
+	d.selector.PrepareCall(&call.Call)
 
-	c.mutex.Lock()
-	if refusal := c.checkAdmission(call); refusal != nil {
-		c.unlock()
+	d.mutex.Lock()
+	if refusal := d.checkAdmission(call); refusal != nil {
+		d.unlock()
 		done(refusal)
 		return nil
 	}
-	c.pendingBytes += call.RequestBytes
-	c.stats.RequestCount++
+	d.pendingBytes += call.RequestBytes
+	d.stats.RequestCount++
 	if call.retry.IsWrite {
-		c.stats.WriteCount++
+		d.stats.WriteCount++
 	}
-	c.budget.Deposit(now)
-	c.advanceCall(call, now)
-	c.unlock()
+	d.budget.Deposit(now)
+	d.advanceCall(call, now)
+	d.unlock()
 	return call
 }
 
-func (c *Client) checkAdmission(call *call) *pb.Response {
-	switch pendingCount := len(c.schedule.calls); {
-	case c.closed:
+func (d *dispatcher) checkAdmission(call *call) *pb.Response {
+	switch pendingCount := len(d.schedule.calls); {
+	case d.closed:
 		return newRejection(ReasonUnavailable, closedMessage)
 	case call.RequestBytes > maxEncodedRequestBytes:
 		return newRejection(ReasonInvalid,
 			fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.RequestBytes, maxEncodedRequestBytes))
-	case pendingCount >= c.config.MaxPendingRequests ||
-		pendingCount > 0 && c.pendingBytes+call.RequestBytes > c.config.MaxPendingBytes:
+	case pendingCount >= d.config.MaxPendingRequests ||
+		pendingCount > 0 && d.pendingBytes+call.RequestBytes > d.config.MaxPendingBytes:
 		return newRejection(ReasonOverloaded, "the client has reached MaxPendingRequests or MaxPendingBytes")
 	}
 	return nil
@@ -144,46 +133,46 @@ func newRejection(reason Reason, message string) *pb.Response {
 }
 
 // advanceCall takes the call's next step, and finishes or reschedules it.
-func (c *Client) advanceCall(call *call, now time.Duration) {
+func (d *dispatcher) advanceCall(call *call, now time.Duration) {
 	switch {
 	case now >= call.deadline:
-		c.abortCall(call, "timed out")
+		d.abortCall(call, "timed out")
 	case call.connection == nil:
-		c.sendAttempt(call, now)
+		d.sendAttempt(call, now)
 	case call.connection.isProcessLate || call.Node.IsAwaitingPong():
 		// The response may be on its way. The check of the connection decides.
-		c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/3)
+		d.schedule.wakeCallAt(call, now+d.config.AttemptTimeout/3)
 	default:
-		c.abandonAttempt(call, now)
+		d.abandonAttempt(call, now)
 	}
 }
 
-func (c *Client) abortCall(call *call, cause string) {
+func (d *dispatcher) abortCall(call *call, cause string) {
 	if call.isWaitingForRoom() {
 		cause += " behind earlier requests that the shard has not answered"
-	} else if call.waitElement != nil && c.lastDialError != nil {
-		cause = fmt.Sprintf("%s without a connection (%v)", cause, c.lastDialError)
+	} else if call.waitElement != nil && d.lastDialError != nil {
+		cause = fmt.Sprintf("%s without a connection (%v)", cause, d.lastDialError)
 	}
-	c.finishCall(call, call.retry.Abort(cause))
+	d.finishCall(call, call.retry.Abort(cause))
 }
 
-func (c *Client) finishCall(call *call, result *pb.Response) {
+func (d *dispatcher) finishCall(call *call, result *pb.Response) {
 	call.detachAttempt()
 	call.forgetAttempts()
-	c.waiting.removeCall(call)
-	c.schedule.removeCall(call)
+	d.waiting.removeCall(call)
+	d.schedule.removeCall(call)
 	if call.limit != nil {
-		c.releaseRoom(call, nil, readClock())
+		d.releaseRoom(call, nil, readClock())
 	}
 	if call.window != nil {
 		call.window.FinishWrite(call.writeID.Sequence)
 	}
 	if call.isInternal() {
 		now := readClock()
-		c.selector.EndRouteQuery(now)
-		c.waiting.pollQueue(unroutedKey, now)
+		d.selector.EndRouteQuery(now)
+		d.waiting.pollQueue(unroutedKey, now)
 	}
-	c.pendingBytes -= call.RequestBytes
+	d.pendingBytes -= call.RequestBytes
 	call.result = result
-	c.effects.addResult(call)
+	d.effects.addResult(call)
 }

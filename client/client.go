@@ -17,22 +17,16 @@ package client
 
 import (
 	"cmp"
-	"container/list"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
-	"github.com/finchline/splitkv/internal/protocol/retry"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
 // Config configures a Client. Only Endpoints is required.
@@ -85,36 +79,11 @@ type Stats struct {
 
 // Client is one identity with its own route cache and connections.
 type Client struct {
-	config     Config
-	pin        *rpc.ClusterPin
-	goroutines sync.WaitGroup
-	lifetime   context.Context // canceled by Close
-	cancel     context.CancelFunc
-
-	// idHigh, and idLow plus a shard's ID, identify the client in each WriteID.
-	idHigh, idLow uint64
-	dialCount     atomic.Uint64
-	timer         wakeTimer
-	inbox         inbox
-	watchChannels watchChannels
-
-	// mutex guards the rest, and every call and connection. It covers decisions
-	// only, and is released with unlock, which then runs their effects.
-	mutex         sync.Mutex
-	effects       effects
-	closed        bool
-	selector      *nodeselect.Selector
-	connections   []*connection // by Node.Index
-	schedule      schedule      // every unfinished call
-	waiting       waitQueues
-	pendingBytes  int
-	windows       map[ids.ShardID]*retry.Window
-	budget        retry.Budget
-	limits        retry.InFlightLimits
-	clusterTime   timeReading
-	wallEpoch     ids.Timestamp // the local wall clock when readClock returned zero, which no node can mislead
-	lastDialError error
-	stats         Stats
+	defaultTimeout time.Duration
+	dialer         *dialer
+	dispatcher     *dispatcher
+	routes         *routing.Table
+	watchChannels  watchChannels
 }
 
 // New returns a Client once it has reached one of config.Endpoints. ctx bounds
@@ -128,24 +97,10 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	config.MaxPendingRequests = cmp.Or(config.MaxPendingRequests, 1<<17)
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, 256<<20)
 
-	var id [16]byte
-	rand.Read(id[:])
-	c := &Client{
-		config:    config,
-		windows:   map[ids.ShardID]*retry.Window{},
-		idHigh:    binary.BigEndian.Uint64(id[:8]),
-		idLow:     binary.BigEndian.Uint64(id[8:]),
-		wallEpoch: readWallEpoch(),
-		pin:       rpc.NewClusterPin(config.ClusterID),
-	}
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.selector = nodeselect.New(nodeselect.Options{
-		Endpoints: config.Endpoints, AttemptTimeout: config.AttemptTimeout, Budget: &c.budget, Seed: c.idLow,
-	})
-	c.timer.timer = time.AfterFunc(nodeselect.Never, c.handleTimer)
-	c.timer.wakeTime.Store(int64(nodeselect.Never))
-	c.waiting = waitQueues{schedule: &c.schedule, queues: map[waitKey]*list.List{}}
-	if err := c.connectEndpoints(ctx); err != nil {
+	c := &Client{defaultTimeout: config.Timeout, dialer: newDialer(config)}
+	c.dispatcher = newDispatcher(config, c.dialer)
+	c.routes = c.dispatcher.selector.Routes
+	if err := c.dialer.connectEndpoints(ctx, c.getTimeout(ctx), c.dispatcher.addInitialConnection); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -174,34 +129,35 @@ func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
 		return time.Until(deadline)
 	}
-	return c.config.Timeout
+	return c.defaultTimeout
 }
 
 // ClusterID returns the ID of the cluster that the client uses.
-func (c *Client) ClusterID() string { return c.pin.GetClusterID() }
+func (c *Client) ClusterID() string { return c.dialer.pin.GetClusterID() }
 
 // Stats returns the client's counters.
-func (c *Client) Stats() Stats {
-	c.mutex.Lock()
-	defer c.unlock()
-	c.stats.RouteUpdateCount, c.stats.DialCount = c.selector.RouteUpdateCount.Load(), c.dialCount.Load()
-	return c.stats
+func (c *Client) Stats() Stats { return c.dispatcher.getStats() }
+
+// GetClusterTime estimates the present by the cluster's clocks. It is one node's
+// own clock only until the client has heard a time that a majority confirms.
+func (c *Client) GetClusterTime() time.Time {
+	return c.dispatcher.copyClock().clusterTime.epoch.Add(readClock()).Time()
+}
+
+// Submit is the asynchronous form of every other method, for callers that keep
+// many requests in flight. It never blocks, and calls done exactly once, within
+// timeout, with the outcome of the whole request rather than of one attempt.
+//
+// The client owns request until then, and overwrites its ID, generation, remaining
+// time and WriteID. done must not block; it may run before Submit returns. A read or load
+// that spans shards is answered for a prefix only, as [pb.Request] describes.
+func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	c.dispatcher.startCall(request, timeout, done)
 }
 
 // Close ends every unfinished request as rejected or unknown, and closes the
 // connections. It must not be called from a Submit callback.
-func (c *Client) Close() {
-	c.mutex.Lock()
-	c.closed = true
-	for _, call := range c.schedule.listCalls() {
-		c.finishCall(call, call.retry.Abort(closedMessage))
-	}
-	c.timer.wakeTime.Store(0)
-	c.unlock()
-	c.timer.reset()
-	c.cancel()
-	c.goroutines.Wait()
-}
+func (c *Client) Close() { c.dispatcher.close() }
 
 const closedMessage = "the client is closed"
 

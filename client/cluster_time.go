@@ -62,12 +62,24 @@ func (b *receivedBatch) isPrompt() bool {
 	return call != nil && b.time.receivedAt-call.start < maxReadingDelay
 }
 
-func (c *Client) estimateWriteDeadline(call *call) ids.Timestamp {
+// clusterClock is a client's estimate of the cluster's time.
+type clusterClock struct {
+	clusterTime timeReading
+	// wallEpoch is the local wall clock when readClock returned zero, which no node can mislead.
+	wallEpoch ids.Timestamp
+}
+
+func (c *clusterClock) recordTime(reading timeReading, isPrompt bool) {
+	c.wallEpoch = readWallEpoch()
+	c.clusterTime.update(reading, isPrompt)
+}
+
+func (c *clusterClock) estimateWriteDeadline(call *call) ids.Timestamp {
 	return c.clusterTime.epoch.Add(call.deadline + deadlineSlack)
 }
 
 // assignWriteDeadline precedes each attempt of a write.
-func (c *Client) assignWriteDeadline(call *call) {
+func (c *clusterClock) assignWriteDeadline(call *call) {
 	if call.writeDeadline <= timeQueryDeadline {
 		if call.writeDeadline = timeQueryDeadline; c.clusterTime.isConfirmed {
 			call.writeDeadline = c.estimateWriteDeadline(call)
@@ -79,7 +91,7 @@ func (c *Client) assignWriteDeadline(call *call) {
 // renewWriteDeadline reports whether result, which would end call, shows only that
 // the client's time was behind. No attempt of a rejected write can still apply, so
 // the next may have a later deadline.
-func (c *Client) renewWriteDeadline(call *call, result *pb.Response, now time.Duration) bool {
+func (c *clusterClock) renewWriteDeadline(call *call, result *pb.Response, now time.Duration) bool {
 	if result.Failure.GetReason() != ReasonDeadlinePassed {
 		return false
 	}
@@ -93,9 +105,7 @@ func (c *Client) renewWriteDeadline(call *call, result *pb.Response, now time.Du
 }
 
 // getSettleTime returns the UnknownError.SettledAt of a finished write.
-func (c *Client) getSettleTime(call *call) time.Time {
-	c.mutex.Lock()
-	defer c.unlock()
+func (c *clusterClock) getSettleTime(call *call) time.Time {
 	reading := c.clusterTime
 	if !reading.isConfirmed {
 		// The leader's release tells no time. One of these two clocks may be ahead.
@@ -103,12 +113,4 @@ func (c *Client) getSettleTime(call *call) time.Time {
 	}
 	settleTime := call.writeDeadline.Add(pb.SettleDelay).Sub(reading.epoch)
 	return time.Now().Add(settleTime + max(settleTime-reading.receivedAt, 0)/driftDivisor - readClock())
-}
-
-// GetClusterTime estimates the present by the cluster's clocks. It is one node's
-// own clock only until the client has heard a time that a majority confirms.
-func (c *Client) GetClusterTime() time.Time {
-	c.mutex.Lock()
-	defer c.unlock()
-	return c.clusterTime.epoch.Add(readClock()).Time()
 }

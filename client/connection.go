@@ -8,7 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
-// connection is a connection to a node. The client's mutex guards the fields above transfer.
+// connection is a connection to a node. The dispatcher's mutex guards the fields above transfer.
 type connection struct {
 	// node is set from the time at which the connection is ready, and failure once it has been dropped.
 	node     *nodeselect.Node
@@ -36,27 +36,22 @@ func (c *connection) countAwaitedResponses(attemptID uint64) int {
 	return int(attemptID - c.responseCount)
 }
 
-func (c *Client) recordTime(reading timeReading, isPrompt bool) {
-	c.wallEpoch = readWallEpoch()
-	c.clusterTime.update(reading, isPrompt)
-}
-
 // dropConnection closes connection and retries its attempts, all now in doubt.
-func (c *Client) dropConnection(connection *connection, cause error, now time.Duration) {
-	if c.closeConnection(connection, cause); connection.node == nil {
+func (d *dispatcher) dropConnection(connection *connection, cause error, now time.Duration) {
+	if d.closeConnection(connection, cause); connection.node == nil {
 		return
 	}
 	lost := retry.NewLostResponse(fmt.Sprintf("connection to %s lost: %v", connection.node.Address, cause))
 	for call := range connection.attempts.listCalls() {
-		c.endAttempt(call, lost, now)
+		d.endAttempt(call, lost, now)
 	}
-	c.selector.MarkFailed(connection.node, now)
-	c.waiting.pollAfterChange(connection.node, now)
+	d.selector.MarkFailed(connection.node, now)
+	d.waiting.pollAfterChange(connection.node, now)
 }
 
-func (c *Client) closeConnection(connection *connection, cause error) {
-	c.effects.addTask(connection.sender.close)
+func (d *dispatcher) closeConnection(connection *connection, cause error) {
+	d.effects.addTask(connection.sender.close)
 	if connection.failure = cause; connection.node != nil {
-		c.connections[connection.node.Index] = nil
+		d.connections[connection.node.Index] = nil
 	}
 }

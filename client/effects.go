@@ -1,6 +1,6 @@
 package client
 
-// effects is the work that was decided under Client.mutex, and that its holder does after
+// effects is the work that was decided under dispatcher.mutex, and that its holder does after
 // releasing it. So no goroutine waits for another's encoding, system call or callback.
 type effects struct {
 	// Attempts are linked by call.nextAttempt, and results by call.nextResult.
@@ -65,12 +65,12 @@ func (e *effects) sendAttempts() {
 }
 
 // unlock releases the mutex, and then runs the effects. So a callback may submit again.
-func (c *Client) unlock() {
-	decided, mustResetTimer := c.effects, c.updateWakeTime()
-	c.effects = effects{}
-	c.mutex.Unlock()
+func (d *dispatcher) unlock() {
+	decided, mustResetTimer := d.effects, d.updateWakeTime()
+	d.effects = effects{}
+	d.mutex.Unlock()
 	if mustResetTimer {
-		c.timer.reset()
+		d.timer.reset()
 	}
 	decided.run()
 }

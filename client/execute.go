@@ -41,21 +41,17 @@ func (c *Client) executeWithin(ctx context.Context, request *pb.Request, timeout
 		return rejection, convertOutcome(ctx, rejection)
 	}
 	result := make(chan *pb.Response, 1)
-	call := c.startCall(request, timeout, func(response *pb.Response) { result <- response })
+	call := c.dispatcher.startCall(request, timeout, func(response *pb.Response) { result <- response })
 	var response *pb.Response
 	select {
 	case response = <-result:
 	case <-ctx.Done():
-		c.mutex.Lock()
-		if call != nil && call.result == nil {
-			c.abortCall(call, ctx.Err().Error())
-		}
-		c.unlock()
+		c.dispatcher.cancelCall(call, ctx.Err())
 		response = <-result
 	}
 	err := convertOutcome(ctx, response)
 	if unknown, ok := errors.AsType[*UnknownError](err); ok {
-		unknown.SettledAt = c.getSettleTime(call)
+		unknown.SettledAt = c.dispatcher.copyClock().getSettleTime(call)
 	}
 	return response, err
 }
@@ -124,7 +120,7 @@ func (c *Client) executeByShard(
 // countShardKeys returns how many of the ascending keys to send with the first.
 // It never divides a partition, whose keys must be read from one snapshot.
 func (c *Client) countShardKeys(ascending [][]byte) int {
-	if route := c.selector.Routes.Lookup(ascending[0]); route != nil {
+	if route := c.routes.Lookup(ascending[0]); route != nil {
 		return sort.Search(len(ascending), func(index int) bool { return !route.Shard.Range().Contains(ascending[index]) })
 	}
 	return extendToPartitionEnd(ascending, min(len(ascending), maxUnroutedKeyCount))

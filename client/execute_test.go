@@ -18,7 +18,7 @@ const maxDiscoveryRoundTrips = 2
 
 // connectToManyShards returns a client that knows none of 128 shards, and the two keys of one partition in each.
 // A key is sent again only after a response, so getSentCounts returns the round trips of each key.
-func connectToManyShards(t *testing.T, knowsParent bool) (_ *Client, keys []string, getSentCounts func() map[string]int) {
+func connectToManyShards(t *testing.T, knowsParent bool) (_ *testClient, keys []string, getSentCounts func() map[string]int) {
 	store := &shardedStore{routes: routing.NewTable()}
 	var mutex sync.Mutex
 	sentCounts := map[string]int{}

@@ -24,28 +24,28 @@ func (c *call) isInternal() bool { return c.RequestBytes == 0 }
 func (c *call) isWaitingForRoom() bool { return c.waitElement != nil && c.waitKey.limit != nil }
 
 // recordAnswer takes a node's response to call's current attempt.
-func (c *Client) recordAnswer(call *call, response *pb.Response, now time.Duration) {
+func (d *dispatcher) recordAnswer(call *call, response *pb.Response, now time.Duration) {
 	if response.Failure.GetReason() == ReasonOverloaded && call.limit != nil && call.limit.IsDraining() {
 		response.Failure.Transient = true
 	}
-	c.releaseRoom(call, response, now)
+	d.releaseRoom(call, response, now)
 }
 
 // claimRoom counts call's next attempt as in flight. If it returns false, it has queued or ended call instead.
-func (c *Client) claimRoom(call *call, now time.Duration) bool {
-	if call.isInternal() || c.config.NaiveRetries {
+func (d *dispatcher) claimRoom(call *call, now time.Duration) bool {
+	if call.isInternal() || d.config.NaiveRetries {
 		return true
 	}
-	limit := c.limits.Get(call.getFlow(), now)
+	limit := d.limits.Get(call.getFlow(), now)
 	if call.attemptID == 0 && !call.isWaitingForRoom() {
 		limit.CountRequest(call.RequestBytes, now)
 	}
 	if !limit.HasRoom(now) {
-		c.waitForRoom(call, limit, now)
+		d.waitForRoom(call, limit, now)
 		return false
 	}
 	if call.isWaitingForRoom() && retry.IsTooLate(call.getTimeout(), call.deadline-now) {
-		c.abortCall(call, "timed out")
+		d.abortCall(call, "timed out")
 		return false
 	}
 	limit.BeginAttempt(call.RequestBytes)
@@ -54,31 +54,31 @@ func (c *Client) claimRoom(call *call, now time.Duration) bool {
 }
 
 // waitForRoom queues call, unless the client's own backlog is an overload by the rule of a node's.
-func (c *Client) waitForRoom(waiting *call, limit *retry.InFlightLimit, now time.Duration) {
+func (d *dispatcher) waitForRoom(waiting *call, limit *retry.InFlightLimit, now time.Duration) {
 	key, waitingCount, delay := waitKey{limit: limit}, 0, time.Duration(0)
-	if queue := c.waiting.queues[key]; queue != nil {
+	if queue := d.waiting.queues[key]; queue != nil {
 		waitingCount, delay = queue.Len(), now-queue.Front().Value.(*call).start
 	}
 	if !waiting.isWaitingForRoom() && limit.Backlog.Refuses(waiting.getTimeout(), waitingCount, delay, now) {
-		c.refuseAttempt(waiting, admission.OverloadedFailure, now)
+		d.refuseAttempt(waiting, admission.OverloadedFailure, now)
 	} else {
-		c.waiting.addCallWithKey(waiting, key, now)
+		d.waiting.addCallWithKey(waiting, key, now)
 	}
 }
 
 // refuseAttempt ends call's next attempt unsent, as its shard would.
-func (c *Client) refuseAttempt(call *call, failure *pb.Failure, now time.Duration) {
-	c.waiting.removeCall(call)
+func (d *dispatcher) refuseAttempt(call *call, failure *pb.Failure, now time.Duration) {
+	d.waiting.removeCall(call)
 	call.retry.BeginAttempt()
-	c.endAttempt(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}, now)
+	d.endAttempt(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}, now)
 }
 
 // releaseRoom does nothing unless call has claimed room. response is nil unless a node has answered.
-func (c *Client) releaseRoom(call *call, response *pb.Response, now time.Duration) {
+func (d *dispatcher) releaseRoom(call *call, response *pb.Response, now time.Duration) {
 	if limit := call.limit; limit != nil {
 		call.limit = nil
-		if limit.EndAttempt(call.RequestBytes, response, now); len(c.waiting.queues) > 0 {
-			c.waiting.pollQueue(waitKey{limit: limit}, now)
+		if limit.EndAttempt(call.RequestBytes, response, now); len(d.waiting.queues) > 0 {
+			d.waiting.pollQueue(waitKey{limit: limit}, now)
 		}
 	}
 }

@@ -18,7 +18,7 @@ type receivedBatch struct {
 	err                       error
 }
 
-// inbox holds the batches that arrived while the client's mutex was held. A contended
+// inbox holds the batches that arrived while the dispatcher's mutex was held. A contended
 // mutex serves goroutines in turn, so a receiver of hundreds of connections that waited
 // for it would handle one response for every request of each submitting goroutine.
 type inbox struct {
@@ -40,39 +40,39 @@ func (i *inbox) takeBatches() (batches []receivedBatch) {
 	return batches
 }
 
-// deliverBatch neither waits for the client's mutex nor retains the slice batch.responses.
-func (c *Client) deliverBatch(batch receivedBatch) {
-	if c.mutex.TryLock() {
+// deliverBatch neither waits for the dispatcher's mutex nor retains the slice batch.responses.
+func (d *dispatcher) deliverBatch(batch receivedBatch) {
+	if d.mutex.TryLock() {
 		now := readClock()
-		c.drainInbox(now)
-		c.handleBatch(batch, now)
-		c.unlock()
+		d.drainInbox(now)
+		d.handleBatch(batch, now)
+		d.unlock()
 		return
 	}
-	if batch.responses = slices.Clone(batch.responses); c.inbox.addBatch(batch) {
-		c.goroutines.Go(func() {
-			c.mutex.Lock()
-			defer c.unlock()
-			c.drainInbox(readClock())
+	if batch.responses = slices.Clone(batch.responses); d.inbox.addBatch(batch) {
+		d.goroutines.Go(func() {
+			d.mutex.Lock()
+			defer d.unlock()
+			d.drainInbox(readClock())
 		})
 	}
 }
 
-func (c *Client) drainInbox(now time.Duration) {
-	for _, batch := range c.inbox.takeBatches() {
-		c.handleBatch(batch, now)
+func (d *dispatcher) drainInbox(now time.Duration) {
+	for _, batch := range d.inbox.takeBatches() {
+		d.handleBatch(batch, now)
 	}
 }
 
-func (c *Client) handleBatch(batch receivedBatch, now time.Duration) {
+func (d *dispatcher) handleBatch(batch receivedBatch, now time.Duration) {
 	switch connection := batch.connection; {
 	case connection.failure != nil:
 	case batch.err != nil:
-		c.dropConnection(connection, batch.err, now)
+		d.dropConnection(connection, batch.err, now)
 	case connection.node != nil:
 		connection.receiveTime = now
-		c.selector.RecordAdvice(connection.node, batch.minDirectRate, batch.leaderRate, now)
-		c.recordTime(batch.time, batch.isPrompt())
-		c.handleResponses(connection, batch.responses, now)
+		d.selector.RecordAdvice(connection.node, batch.minDirectRate, batch.leaderRate, now)
+		d.clock.recordTime(batch.time, batch.isPrompt())
+		d.handleResponses(connection, batch.responses, now)
 	}
 }

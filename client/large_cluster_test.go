@@ -29,7 +29,7 @@ func startLargeMock(t testing.TB, nodeCount, shardCount int) *mockCluster {
 }
 
 // putToRandomShards makes writeCount writes from callerCount goroutines, and returns how many failed.
-func putToRandomShards(c *Client, shardCount, callerCount, writeCount int) int64 {
+func putToRandomShards(c *testClient, shardCount, callerCount, writeCount int) int64 {
 	var startedCount, failedCount atomic.Int64
 	var callers sync.WaitGroup
 	for range callerCount {

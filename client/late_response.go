@@ -31,8 +31,8 @@ func (c *call) forgetAttempts() {
 }
 
 // handleLateResponse ignores every outcome but OUTCOME_APPLIED, which no other attempt can change.
-func (c *Client) handleLateResponse(connection *connection, response *pb.Response) {
+func (d *dispatcher) handleLateResponse(connection *connection, response *pb.Response) {
 	if call := connection.abandonedCalls[response.Id]; call != nil && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
-		c.finishCall(call, response)
+		d.finishCall(call, response)
 	}
 }

@@ -24,30 +24,30 @@ type connectionCheck struct {
 	unacknowledgedBytes uint64
 }
 
-// checkConnections makes its system calls without the client's mutex.
-func (c *Client) checkConnections(dueTime time.Duration) {
+// checkConnections makes its system calls without the dispatcher's mutex.
+func (d *dispatcher) checkConnections(dueTime time.Duration) {
 	var checks []connectionCheck
-	c.mutex.Lock()
-	c.timer.wakeTime.Store(0)
-	if c.selector.GetNextCheckTime() <= dueTime {
-		for _, node := range c.selector.TakeDueChecks(dueTime) {
-			connection := c.connections[node.Index]
+	d.mutex.Lock()
+	d.timer.wakeTime.Store(0)
+	if d.selector.GetNextCheckTime() <= dueTime {
+		for _, node := range d.selector.TakeDueChecks(dueTime) {
+			connection := d.connections[node.Index]
 			checks = append(checks, connectionCheck{connection: connection, silenceStart: connection.receiveTime})
 		}
 	}
-	c.unlock()
+	d.unlock()
 	if len(checks) == 0 {
 		return
 	}
 	for index := range checks {
-		checks[index].sampleSocket(c.config.AttemptTimeout, dueTime)
+		checks[index].sampleSocket(d.config.AttemptTimeout, dueTime)
 	}
-	c.mutex.Lock()
-	defer c.unlock()
-	c.drainInbox(readClock())
+	d.mutex.Lock()
+	defer d.unlock()
+	d.drainInbox(readClock())
 	for _, check := range checks {
-		if check.failure == nil && !c.closed {
-			c.applyCheck(check, dueTime)
+		if check.failure == nil && !d.closed {
+			d.applyCheck(check, dueTime)
 		}
 	}
 }
@@ -68,23 +68,23 @@ func (k *connectionCheck) sampleSocket(attemptTimeout, now time.Duration) {
 	k.sample.IsTransferring, k.unacknowledgedBytes = progressTime != 0 && now-progressTime < getMaxTransferGap(attemptTimeout), unacknowledgedBytes
 }
 
-func (c *Client) applyCheck(check connectionCheck, now time.Duration) {
+func (d *dispatcher) applyCheck(check connectionCheck, now time.Duration) {
 	check.isProcessLate = check.sample.IsProcessLate
-	action := c.selector.CheckPath(check.node, check.sample, now)
+	action := d.selector.CheckPath(check.node, check.sample, now)
 	if action.PingTarget != nil {
-		c.effects.addTask(c.connections[action.PingTarget.Index].sender.sendPing)
+		d.effects.addTask(d.connections[action.PingTarget.Index].sender.sendPing)
 	}
 	switch {
 	case action.MustClose:
-		c.dropConnection(check.connection, errSilent, now)
+		d.dropConnection(check.connection, errSilent, now)
 	case check.attempts.getCount() == 0 && check.unacknowledgedBytes >= minDiscardedBytes,
-		action.IsLeft && check.isCheapToRestart(c.config.AttemptTimeout, now):
+		action.IsLeft && check.isCheapToRestart(d.config.AttemptTimeout, now):
 		// TCP has no other way to take them back, and they would take a slow link from later requests.
-		c.dropConnection(check.connection, errAbandonedBacklog, now)
+		d.dropConnection(check.connection, errAbandonedBacklog, now)
 	case action.MayRepeat:
 		for call := range check.attempts.listCalls() {
-			if !check.mayArriveInTime(call, getMaxTransferGap(c.config.AttemptTimeout), now) && c.selector.ClaimRepeat(&call.Call, now) {
-				c.abandonAttempt(call, now)
+			if !check.mayArriveInTime(call, getMaxTransferGap(d.config.AttemptTimeout), now) && d.selector.ClaimRepeat(&call.Call, now) {
+				d.abandonAttempt(call, now)
 			}
 		}
 	}

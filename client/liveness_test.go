@@ -13,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 )
 
-func getFirstConnection(c *Client) *connection {
+func getFirstConnection(c *testClient) *connection {
 	c.mutex.Lock()
 	defer c.unlock()
 	return c.connections[0]
@@ -26,7 +26,7 @@ func newLargePut() *pb.Request {
 }
 
 // abandonLargePut returns once a put of 1 MB has timed out. beforeTimeout runs while it is in flight.
-func abandonLargePut(t *testing.T, c *Client, beforeTimeout func()) {
+func abandonLargePut(t *testing.T, c *testClient, beforeTimeout func()) {
 	request, result := newLargePut(), make(chan *pb.Response, 1)
 	c.Submit(request, c.config.AttemptTimeout/4, func(response *pb.Response) { result <- response })
 	beforeTimeout()
@@ -51,7 +51,7 @@ func TestAbandonedRequestStopsCrossingSlowLink(t *testing.T) {
 				chunks <- struct{}{}
 				<-release
 			})
-			c, err := New(t.Context(), Config{Endpoints: []string{address}, AttemptTimeout: 2 * testTimeout, ShareEventLoops: isShared})
+			c, err := newTestClient(t.Context(), Config{Endpoints: []string{address}, AttemptTimeout: 2 * testTimeout, ShareEventLoops: isShared})
 			require.NoError(t, err)
 			defer c.Close()
 			socket := getFirstConnection(c).sender.socket.Socket
@@ -98,8 +98,8 @@ func TestLargeWriteRestartsEarlyAndOnlyOnce(t *testing.T) {
 	f.Submit(newLargePut(), testTimeout, func(*pb.Response) {})
 	f.advanceClock(550 * time.Millisecond)
 	require.Equal(t, 2, f.countRepeats(), "the put's attempts")
-	require.Nil(t, getFirstConnection(f.Client), "the rest of the first attempt is discarded")
-	waitUntilLocked(t, f.Client, func() bool { return !f.schedule.calls[0].connection.isCheapToRestart(time.Second, readClock()) })
+	require.Nil(t, getFirstConnection(f.testClient), "the rest of the first attempt is discarded")
+	waitUntilLocked(t, f.testClient, func() bool { return !f.schedule.calls[0].connection.isCheapToRestart(time.Second, readClock()) })
 }
 
 func TestWriteDoesNotWaitBehindLargeResponses(t *testing.T) {

@@ -28,7 +28,7 @@ func (c *Client) LoadInSession(
 ) ([]LoadResult, error) {
 	return c.loadParts(ctx, records, expectedVersions, func(part []*pb.Record, versions []uint64, timeout time.Duration) (*pb.Response, error) {
 		fields := &pb.LoadSession{VersionTag: uint32(versionTag), Unconditional: expectedVersions == nil}
-		if route := c.selector.Routes.Lookup(part[0].Key); route != nil {
+		if route := c.routes.Lookup(part[0].Key); route != nil {
 			fields.ShardStart = route.Shard.Start
 		}
 		return c.executeInSession(ctx, session, fields, part, versions, timeout)
@@ -85,7 +85,7 @@ func (c *Client) MarkResultsMissing(ctx context.Context, duration time.Duration)
 // probeShards misses no shard, because each response names the start of the next. The routes only add parallelism.
 func (c *Client) probeShards(ctx context.Context, session *LoadSession, template *pb.LoadSession) (receipts []*pb.LoadReceipt, _ error) {
 	starts := []string{""}
-	for _, route := range c.selector.Routes.List(keys.Range{}) {
+	for _, route := range c.routes.List(keys.Range{}) {
 		starts = append(starts, string(route.Shard.Start))
 	}
 	for isVisited := map[string]bool{}; len(starts) > 0; {

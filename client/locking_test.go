@@ -42,7 +42,7 @@ func TestSocketsAreServedWhileClientMutexIsHeld(t *testing.T) {
 }
 
 // submitUnencoded returns once a write of key is an attempt on node 0, which is not encoded until resume is called.
-func submitUnencoded(t *testing.T, c *Client, key string) (result chan *pb.Response, resume func()) {
+func submitUnencoded(t *testing.T, c *testClient, key string) (result chan *pb.Response, resume func()) {
 	c.mutex.Lock()
 	connection := c.connections[0]
 	c.unlock()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -196,9 +197,23 @@ func (m *mockCluster) newRoute(id, generation uint64, start, end string, leaderI
 	return route
 }
 
+// testClient gives a test the state of a Client's dispatcher too.
+type testClient struct {
+	*Client
+	*dispatcher
+}
+
+func newTestClient(ctx context.Context, config Config) (*testClient, error) {
+	c, err := New(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return &testClient{c, c.dispatcher}, nil
+}
+
 // connect returns a client that knows node 0 only. Unless config says
 // otherwise, no attempt times out.
-func (m *mockCluster) connect(config Config) *Client {
+func (m *mockCluster) connect(config Config) *testClient {
 	config.Endpoints = []string{m.nodes[0].listener.Addr().String()}
 	if config.Timeout == 0 {
 		config.Timeout = testTimeout
@@ -206,7 +221,7 @@ func (m *mockCluster) connect(config Config) *Client {
 	if config.AttemptTimeout == 0 {
 		config.AttemptTimeout = 2 * testTimeout
 	}
-	c, err := New(m.t.Context(), config)
+	c, err := newTestClient(m.t.Context(), config)
 	require.NoError(m.t, err)
 	m.t.Cleanup(c.Close)
 	return c
@@ -221,7 +236,7 @@ func newPut(key string) *pb.Request {
 }
 
 // submitPut returns the channel that receives the write's final response.
-func submitPut(c *Client, key string) <-chan *pb.Response {
+func submitPut(c *testClient, key string) <-chan *pb.Response {
 	result := make(chan *pb.Response, 1)
 	c.Submit(newPut(key), testTimeout, func(response *pb.Response) { result <- response })
 	return result

@@ -23,7 +23,7 @@ var getSharedLoops = sync.OnceValue(func() *eventloop.Group {
 })
 
 // startReceiving handles connection's responses until it fails, and then drops it.
-func (c *Client) startReceiving(connection *connection) error {
+func (d *dispatcher) startReceiving(connection *connection) error {
 	var batch rpc.ResponseDecoder
 	sender := &connection.sender
 	handleReadiness := func(int) (isDone bool) {
@@ -31,7 +31,7 @@ func (c *Client) startReceiving(connection *connection) error {
 		for ; err == nil; err = sender.socket.Receive(&batch) {
 			now := readClock()
 			mustFlush := sender.countResponses(&batch.ResponseBatch, now)
-			c.deliverBatch(receivedBatch{
+			d.deliverBatch(receivedBatch{
 				connection: connection, responses: batch.Responses, time: readBatchTime(&batch.ResponseBatch, now),
 				minDirectRate: batch.MinDirectRate, leaderRate: batch.LeaderRate,
 			})
@@ -44,14 +44,14 @@ func (c *Client) startReceiving(connection *connection) error {
 		if errors.Is(err, eventloop.ErrWouldBlock) {
 			return false
 		}
-		c.deliverBatch(receivedBatch{connection: connection, err: err})
-		c.goroutines.Done()
+		d.deliverBatch(receivedBatch{connection: connection, err: err})
+		d.goroutines.Done()
 		return true
 	}
-	c.goroutines.Add(1)
-	err := runReceiver(sender.socket.Socket, c.config.ShareEventLoops, handleReadiness)
+	d.goroutines.Add(1)
+	err := runReceiver(sender.socket.Socket, d.config.ShareEventLoops, handleReadiness)
 	if err != nil {
-		c.goroutines.Done()
+		d.goroutines.Done()
 	}
 	return err
 }

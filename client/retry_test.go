@@ -117,7 +117,7 @@ func TestEndingEarlyGivesUnknownOnlyForSentWrites(t *testing.T) {
 }
 
 // runAfterEachFault runs check on a client whose leader, node 0, has just failed.
-func runAfterEachFault(t *testing.T, check func(*testing.T, *Client)) {
+func runAfterEachFault(t *testing.T, check func(*testing.T, *testClient)) {
 	const (
 		faultNone int32 = iota
 		faultRejects
@@ -159,14 +159,14 @@ func runAfterEachFault(t *testing.T, check func(*testing.T, *Client)) {
 }
 
 func TestFailoverFailsNoRequest(t *testing.T) {
-	runAfterEachFault(t, func(t *testing.T, c *Client) {
+	runAfterEachFault(t, func(t *testing.T, c *testClient) {
 		// These are far more than the retry budget holds.
 		require.Equal(t, map[pb.Outcome]int{pb.Outcome_OUTCOME_APPLIED: 1000}, submitAll(c, 1000, testTimeout))
 	})
 }
 
 func TestFailoverWithTimeoutsShorterThanAnAttempt(t *testing.T) {
-	runAfterEachFault(t, func(t *testing.T, c *Client) {
+	runAfterEachFault(t, func(t *testing.T, c *testClient) {
 		require.Eventually(t, func() bool {
 			return submitAll(c, 1, c.config.AttemptTimeout/4)[pb.Outcome_OUTCOME_APPLIED] == 1
 		}, testTimeout, time.Millisecond)
@@ -174,11 +174,11 @@ func TestFailoverWithTimeoutsShorterThanAnAttempt(t *testing.T) {
 }
 
 // submitAll returns how many of count writes ended with each outcome.
-func submitAll(c *Client, count int, timeout time.Duration) map[pb.Outcome]int {
+func submitAll(c *testClient, count int, timeout time.Duration) map[pb.Outcome]int {
 	return startWrites(c, count, timeout)()
 }
 
-func startWrites(c *Client, count int, timeout time.Duration) (waitForOutcomes func() map[pb.Outcome]int) {
+func startWrites(c *testClient, count int, timeout time.Duration) (waitForOutcomes func() map[pb.Outcome]int) {
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	outcomes := map[pb.Outcome]int{}
@@ -305,7 +305,7 @@ func BenchmarkSubmit(b *testing.B) {
 }
 
 // connectToLeader returns a client of nodes 0 and 1, whose only shard node 1 leads.
-func connectToLeader(t *testing.T) (*Client, *mockCluster, func() exchange) {
+func connectToLeader(t *testing.T) (*testClient, *mockCluster, func() exchange) {
 	cluster, receive := startManualMock(t)
 	c := cluster.connect(Config{})
 	for nodeIndex := 0; nodeIndex != 1; {
@@ -340,7 +340,7 @@ func TestWriteLostInGatewayIsRetriedElsewhereInDoubt(t *testing.T) {
 }
 
 // stallCalls lets a quarter of the AttemptTimeout pass for the unanswered attempts.
-func stallCalls(c *Client) {
+func stallCalls(c *testClient) {
 	clockOffset.Add(int64(c.config.AttemptTimeout / 4))
 	c.handleTimer()
 }

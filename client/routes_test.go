@@ -113,7 +113,7 @@ func TestLoadAndBatchGetWithRoutesSeveralSplitsOld(t *testing.T) {
 	require.NoError(t, stale.Load(t.Context(), records))
 
 	keys = slices.Insert(keys, 100, keys[0], "500 absent")
-	for _, c := range []*Client{stale, cluster.connect(Config{})} {
+	for _, c := range []*testClient{stale, cluster.connect(Config{})} {
 		found, err := c.BatchGet(t.Context(), keys...)
 		require.NoError(t, err)
 		require.Len(t, found, len(keys))

@@ -52,7 +52,7 @@ func (b *encodedBatch) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 }
 
 // sender encodes, batches and writes one connection's requests. It has no access to its
-// Client, whose mutex no caller may hold. It has a goroutine only while it writes.
+// dispatcher, whose mutex no caller may hold. It has a goroutine only while it writes.
 type sender struct {
 	socket *rpc.Conn
 	close  context.CancelFunc

@@ -14,7 +14,7 @@ const stalledWriteCount = 500
 
 // stalledFixture is a client of three nodes, with a frozen clock and stalledWriteCount unanswered writes on node 0.
 type stalledFixture struct {
-	*Client
+	*testClient
 	t        *testing.T
 	cluster  *mockCluster
 	attempts []exchange
@@ -32,18 +32,18 @@ func newStalledFixture(t *testing.T) *stalledFixture {
 		attempts <- e
 		return nil
 	})
-	f := &stalledFixture{Client: cluster.connect(Config{AttemptTimeout: time.Second}), t: t, cluster: cluster}
+	f := &stalledFixture{testClient: cluster.connect(Config{AttemptTimeout: time.Second}), t: t, cluster: cluster}
 	for _, node := range cluster.nodes[1:] {
 		address := node.listener.Addr().String()
-		socket, err := f.openSocket(t.Context(), address)
+		socket, err := f.dispatcher.dialer.openSocket(t.Context(), address)
 		require.NoError(t, err)
-		require.NoError(t, f.addConnection(f.getNode(address), socket))
+		require.NoError(t, f.addInitialConnection(address, socket))
 	}
 	f.mutex.Lock()
 	f.selector.LearnRoute(cluster.newRoute(2, 1, "", "", 0))
 	f.unlock()
 	for range stalledWriteCount {
-		f.results = append(f.results, submitPut(f.Client, "a"))
+		f.results = append(f.results, submitPut(f.testClient, "a"))
 	}
 	f.flushUntil(func() bool { return len(attempts) == stalledWriteCount })
 	for range stalledWriteCount {
@@ -54,7 +54,7 @@ func newStalledFixture(t *testing.T) *stalledFixture {
 
 // flushUntil waits for condition, and ends each maxBatchDelay, which the frozen clock would not.
 func (f *stalledFixture) flushUntil(condition func() bool) {
-	waitUntilLocked(f.t, f.Client, func() bool {
+	waitUntilLocked(f.t, f.testClient, func() bool {
 		for _, connection := range f.connections {
 			if connection != nil {
 				connection.sender.mutex.Lock()

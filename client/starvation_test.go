@@ -14,7 +14,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 )
 
-func waitUntilLocked(t *testing.T, c *Client, condition func() bool) {
+func waitUntilLocked(t *testing.T, c *testClient, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, func() bool {
 		c.mutex.Lock()
@@ -123,7 +123,7 @@ func TestTimerReceivesResponseIfEventLoopIsLate(t *testing.T) {
 }
 
 // stopReceiver blocks c's receiver in a callback, as a lack of CPU would stop it.
-func stopReceiver(t *testing.T, c *Client, receive func() exchange) (resume func()) {
+func stopReceiver(t *testing.T, c *testClient, receive func() exchange) (resume func()) {
 	stopped, resumed := make(chan struct{}), make(chan struct{})
 	c.Submit(newPut("a"), testTimeout, func(*pb.Response) {
 		close(stopped)

@@ -8,12 +8,12 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 )
 
-// maxStepsPerLock bounds how long the calls of a backlog hold the client's mutex at a time.
+// maxStepsPerLock bounds how long the calls of a backlog hold the dispatcher's mutex at a time.
 const maxStepsPerLock = 256
 
 // wakeTimer is a Client's only timer. It serves the schedule, the dials and the checks of connections.
 type wakeTimer struct {
-	// wakeTime is written under Client.mutex. It is zero while handleTimer runs, and after Close.
+	// wakeTime is written under dispatcher.mutex. It is zero while handleTimer runs, and after Close.
 	wakeTime atomic.Int64
 	// mutex makes the last reset use the latest wakeTime.
 	mutex sync.Mutex
@@ -32,42 +32,42 @@ func (t *wakeTimer) reset() {
 
 // updateWakeTime reports whether the timer needs a reset. It postpones the timer only
 // in large steps, so a stream of prompt responses rarely resets it, and never fires it.
-func (c *Client) updateWakeTime() bool {
-	current := time.Duration(c.timer.wakeTime.Load())
-	next := min(c.schedule.getNextWakeTime(), c.selector.GetNextDialTime(), c.selector.GetNextCheckTime())
-	if current == 0 || next == nodeselect.Never || next >= current && next-current < c.selector.GetPingDelay()/2 {
+func (d *dispatcher) updateWakeTime() bool {
+	current := time.Duration(d.timer.wakeTime.Load())
+	next := min(d.schedule.getNextWakeTime(), d.selector.GetNextDialTime(), d.selector.GetNextCheckTime())
+	if current == 0 || next == nodeselect.Never || next >= current && next-current < d.selector.GetPingDelay()/2 {
 		return false
 	}
-	c.timer.wakeTime.Store(int64(max(next, 1)))
+	d.timer.wakeTime.Store(int64(max(next, 1)))
 	return true
 }
 
-func (c *Client) handleTimer() {
+func (d *dispatcher) handleTimer() {
 	dueTime := readClock()
-	c.checkConnections(dueTime)
+	d.checkConnections(dueTime)
 	for isDone := false; !isDone; {
-		isDone = c.runDueSteps(dueTime)
+		isDone = d.runDueSteps(dueTime)
 	}
 }
 
 // runDueSteps reports whether all that was due at dueTime is done.
-func (c *Client) runDueSteps(dueTime time.Duration) (isDone bool) {
-	c.mutex.Lock()
-	defer c.unlock()
-	if c.closed {
+func (d *dispatcher) runDueSteps(dueTime time.Duration) (isDone bool) {
+	d.mutex.Lock()
+	defer d.unlock()
+	if d.closed {
 		return true
 	}
 	now := readClock()
-	c.drainInbox(now) // No attempt times out whose response has been received.
-	for stepCount := 0; c.schedule.getNextWakeTime() <= dueTime; stepCount++ {
+	d.drainInbox(now) // No attempt times out whose response has been received.
+	for stepCount := 0; d.schedule.getNextWakeTime() <= dueTime; stepCount++ {
 		if stepCount == maxStepsPerLock {
 			return false
 		}
-		c.advanceCall(c.schedule.calls[0].call, now)
+		d.advanceCall(d.schedule.calls[0].call, now)
 	}
-	if c.selector.GetNextDialTime() <= now {
-		c.startDials(now)
+	if d.selector.GetNextDialTime() <= now {
+		d.startDials(now)
 	}
-	c.timer.wakeTime.Store(int64(nodeselect.Never))
+	d.timer.wakeTime.Store(int64(nodeselect.Never))
 	return true
 }

@@ -55,14 +55,14 @@ func TestLargeFrameOnSlowLinkOutlastsAttemptTimeout(t *testing.T) {
 			cluster := startMock(t, func(exchange) *pb.Response {
 				return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Value: test.responseValue}}}
 			})
-			clients := make(chan *Client, 1)
+			clients := make(chan *testClient, 1)
 			address := startSlowLink(t, cluster.nodes[0].listener.Addr().String(), func() {
 				time.Sleep(50 * time.Millisecond) // lets the receiver empty its socket, and the kernel acknowledge
 				c := <-clients
 				stallCalls(c)
 				clients <- c
 			})
-			c, err := New(t.Context(), Config{Endpoints: []string{address}, AttemptTimeout: attemptTimeout})
+			c, err := newTestClient(t.Context(), Config{Endpoints: []string{address}, AttemptTimeout: attemptTimeout})
 			require.NoError(t, err)
 			defer c.Close()
 			clients <- c

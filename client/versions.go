@@ -52,7 +52,7 @@ func (c *Client) visitShardStarts(send func(starts []string) error) error {
 		}
 		// The responses have corrected the routes, so no shard is missed, even if one splits meanwhile.
 		starts = nil
-		for _, route := range c.selector.Routes.List(keys.Range{}) {
+		for _, route := range c.routes.List(keys.Range{}) {
 			for _, boundary := range []string{string(route.Shard.Start), string(route.Shard.End)} {
 				if !isVisited[boundary] {
 					starts, isVisited[boundary] = append(starts, boundary), true

@@ -83,7 +83,7 @@ func (c *Client) Watch(ctx context.Context, start, end string, options WatchOpti
 		}
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		defer context.AfterFunc(c.lifetime, func() { cancel(errors.New(closedMessage)) })()
+		defer context.AfterFunc(c.dispatcher.lifetime, func() { cancel(errors.New(closedMessage)) })()
 		w := &watch{
 			client: c, yield: yield, silenceTimeout: minWatchSilence, backoff: minWatchBackoff,
 			request: &pb.WatchRequest{Start: []byte(start), End: []byte(end), IncludeExisting: options.IncludeExisting, Cursor: cursor},
@@ -129,7 +129,7 @@ func (w *watch) runStreams(ctx context.Context) error {
 
 func (w *watch) runStream(ctx context.Context, address string) error {
 	c := w.client
-	channel, err := c.watchChannels.acquire(address, c.config.TLS)
+	channel, err := c.watchChannels.acquire(address, c.dialer.config.TLS)
 	if err != nil {
 		return err
 	}

@@ -52,9 +52,7 @@ func (p *watchChannels) release(channel *watchChannel) {
 
 // selectWatchAddress returns a random node that the client knows, other than failed if it can.
 func (c *Client) selectWatchAddress(failed string) string {
-	c.mutex.Lock()
-	addresses := c.selector.ListAddresses()
-	c.unlock()
+	addresses := c.dispatcher.listAddresses()
 	if others := slices.DeleteFunc(addresses, func(address string) bool { return address == failed }); len(others) > 0 {
 		return others[rand.N(len(others))]
 	}
