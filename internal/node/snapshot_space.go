@@ -52,6 +52,11 @@ func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
 	return nil
 }
 
+// hasSpareSpace reports whether a snapshot of byteCount would leave twice the reserve free.
+func (s *replicaSet) hasSpareSpace(byteCount int64) bool {
+	return s.node.measureFreeBytes()-byteCount-byteCount/estimateErrorDivisor >= 2*s.shared.Config.DiskReserveBytes
+}
+
 // spaceRefusal describes the last offer for a replica, whose log ended at lastEntry.
 type spaceRefusal struct {
 	neededBytes    int64

@@ -48,6 +48,9 @@ type Options struct {
 	IsDiskContended func() bool
 	// Deterministic turns off Pebble's background work, for a simulation.
 	Deterministic bool
+	// AlwaysCopiesTables makes a FileStream copy tables even if rewriting their rows would be
+	// faster. It is for tests, whose stores are tiny and mostly garbage.
+	AlwaysCopiesTables bool
 	// OnFailure is called once, after an error that leaves the state of the
 	// disk unknown. The node must stop.
 	OnFailure func(error)

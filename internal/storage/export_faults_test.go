@@ -65,8 +65,13 @@ func TestCopyWithABadFileFailsOrHoldsEveryRow(t *testing.T) {
 			require.NoError(t, err)
 			return newExportOpener(names)
 		},
+		"snapshot of tables": func(t *testing.T, f *fixture) openFunc {
+			stream, err := f.store.StreamFiles(formatState(f.applied), true)
+			require.NoError(t, err)
+			return newExportOpener(writeStream(t, f.Node, stream, copyDirectory))
+		},
 		"snapshot": func(t *testing.T, f *fixture) openFunc {
-			stream, err := f.store.StreamFiles(formatState(f.applied))
+			stream, err := f.store.StreamFiles(formatState(f.applied), false)
 			require.NoError(t, err)
 			return newExportOpener(writeStream(t, f.Node, stream, copyDirectory))
 		},

@@ -3,26 +3,27 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/diskio"
-	"github.com/finchline/splitkv/internal/storage/tablefile"
+	"github.com/finchline/splitkv/internal/storage/database"
 )
 
 const (
-	// streamStepBytes take a core for about 2 ms.
-	streamStepBytes = 1 << 20
-	// A stream makes about streamFileCount tables. Its sender holds two in memory,
-	// and its receiver syncs and opens each.
-	streamFileCount    = 64
-	minStreamFileBytes = 4 << 20
-	maxStreamFileBytes = 32 << 20
+	// A stream returns files about streamBatchCount times. Its sender holds two
+	// or three such batches in memory, and offers each with the list of all earlier files.
+	streamBatchCount    = 64
+	minStreamBatchBytes = 4 << 20
+	maxStreamBatchBytes = 32 << 20
+
+	// Rewriting rows takes several times the CPU of copying tables. It still ends sooner if more than
+	// maxCopiedGarbageShare of the tables is garbage, or if they are smaller on average
+	// than minCopiedTableBytes, because the receiver syncs each. See journal/file-snapshots.md.
+	maxCopiedGarbageShare = 0.5
+	minCopiedTableBytes   = 64 << 10
 )
 
 // StreamedFile is one file of a FileStream.
@@ -31,37 +32,45 @@ type StreamedFile struct {
 	Data []byte
 }
 
-// FileStream rewrites a store's rows at one mark, from its memory tables and its
-// files, as the files of a directory that OpenExport opens. It writes nothing to
-// disk. Unlike a checkpoint, it holds no replaced row, and none of a sibling that
-// shares a file. One task at a time may use it, and it must be closed.
+// FileStream turns a store's state at one mark into the files of a directory that
+// OpenExport opens. It writes nothing to disk, waits for no flush, and omits the
+// blocks of a sibling that shares a table. It copies the store's tables and
+// rewrites only its memory tables, or else rewrites every live row.
+// One task at a time may use it, and it must be closed.
 type FileStream struct {
 	store          *Store
 	snapshot       *Snapshot
 	record         stateRecord
 	estimatedBytes int64
-	// isStateInFiles says that record has only the mark, and the files of snapshot have the state row.
+	// isStateInFiles says that record has only the mark, and the files have the state row.
 	isStateInFiles bool
-	// nextKey is the first store key that has not been written.
-	nextKey    []byte
-	table      *sstable.Writer // nil between tables
-	content    *tableBuffer
-	tableCount int
-	// isSourceCompressed is set with the first table.
-	isSourceCompressed bool
+	tables         *database.TableCopier // nil if every row is rewritten
+	rows           *rowRewriter          // nil before the first step
+	batch          []StreamedFile
+	batchBytes     int
+	buffers        streamBuffers
 }
 
-// StreamFiles captures the last applied mark and state. It belongs to the writer.
-func (s *Store) StreamFiles(state []byte) (*FileStream, error) {
+// StreamFiles captures the last applied mark and state. It belongs to the writer. The
+// stream has about EstimateLiveBytes, or up to about DiskBytes if mayCopyTables is set.
+func (s *Store) StreamFiles(state []byte, mayCopyTables bool) (*FileStream, error) {
 	snapshot, err := s.Snapshot()
 	if err != nil {
 		return nil, err
 	}
-	return s.newFileStream(snapshot, stateRecord{snapshot.mark, state}), nil
+	return s.newFileStream(snapshot, stateRecord{snapshot.mark, state}, false, mayCopyTables)
 }
 
-// StreamDurableFiles captures the state of the last durable Seal.
-func (s *Store) StreamDurableFiles() (*FileStream, error) {
+// StreamDurableFiles captures the state of the last durable Seal, or of one that is about to be.
+func (s *Store) StreamDurableFiles(mayCopyTables bool) (*FileStream, error) {
+	snapshot, err := s.snapshotFiles()
+	if err != nil {
+		return nil, err
+	}
+	return s.newFileStream(snapshot, stateRecord{mark: snapshot.mark}, true, mayCopyTables)
+}
+
+func (s *Store) snapshotFiles() (*Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -71,79 +80,86 @@ func (s *Store) StreamDurableFiles() (*FileStream, error) {
 		return nil, errors.New("the store has not flushed the rows that it inherited")
 	}
 	s.files.Acquire()
-	stream := s.newFileStream(&Snapshot{mark: s.durable, files: s.files, spans: s.spans}, stateRecord{mark: s.durable})
-	stream.isStateInFiles = true
-	return stream, nil
+	return &Snapshot{mark: s.durable, files: s.files, spans: s.spans}, nil
 }
 
-func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord) *FileStream {
-	return &FileStream{store: s, snapshot: snapshot, record: record, estimatedBytes: s.DiskBytes(), nextKey: tablefile.RowSpan.Start}
+func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord, isStateInFiles, mayCopyTables bool) (_ *FileStream, err error) {
+	f := &FileStream{store: s, snapshot: snapshot, record: record, estimatedBytes: s.DiskBytes(), isStateInFiles: isStateInFiles}
+	// A copier keeps the tables that compactions replace, and a short disk needs their space.
+	if !mayCopyTables || s.db.Compactions.IsDiskShort() {
+		return f, nil
+	}
+	// A flush may have ended since snapshot. It cannot pass the mark while the writer is here,
+	// so the memory tables of snapshot hold every row that differs between the tables and the mark.
+	if f.tables, err = s.db.NewTableCopier(isStateInFiles); err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	return f, nil
 }
 
-// GetIndex returns the log index of the captured state.
+// GetIndex returns a log index that the captured state has reached.
 func (f *FileStream) GetIndex() ids.Index { return f.record.mark.Index }
 
-// WriteStep does a short part of the work, and returns the files that this
-// completed. It blocks on I/O, and must not be called after isLast or an error.
+// WriteStep does a short part of the work, and returns the files that are
+// ready. It blocks on I/O, and must not be called after isLast or an error.
 func (f *FileStream) WriteStep() (files []StreamedFile, isLast bool, err error) {
-	span, stepBytes := keys.Span{Start: f.nextKey, End: tablefile.RowSpan.End}, 0
-	var space byte
-	var writeErr error
-	isLast = true
-	err = f.snapshot.Scan(span, func(key, value []byte) bool {
-		if stepBytes >= streamStepBytes || stepBytes > 0 && key[0] != space {
-			f.nextKey, isLast = bytes.Clone(key), false
-			return false
+	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes))
+	if f.rows == nil {
+		if f.tables != nil && !f.isCopyFaster() {
+			f.tables.Close()
+			f.tables = nil
 		}
-		space, stepBytes = key[0], stepBytes+len(key)+len(value)
-		writeErr = f.getTable().Set(key, value)
-		return writeErr == nil
-	})
-	if err = errors.Join(err, writeErr); err != nil {
+		if f.rows, err = newRowRewriter(f.snapshot, targetBytes, f.tables != nil); err != nil {
+			return nil, false, err
+		}
+	}
+	var file StreamedFile
+	if f.tables != nil && f.tables.GetRemainingCount() > 0 {
+		file.Name, file.Data, err = f.tables.CopyNext(f.buffers.take)
+	} else {
+		file, isLast, err = f.rows.writeStep(f.buffers.take)
+	}
+	if file.Name != "" {
+		f.batch, f.batchBytes = append(f.batch, file), f.batchBytes+cap(file.Data)
+	}
+	switch {
+	case err != nil:
 		return nil, false, err
-	}
-	// A table that crossed key spaces would overlap the rest of the first.
-	if f.table != nil && (isLast || f.nextKey[0] != space || int64(len(f.content.data)) >= f.getTargetFileBytes()) {
-		err = f.table.Close()
-		files = append(files, StreamedFile{fmt.Sprint(unflushedPrefix, f.tableCount), f.content.data})
-		f.table, f.content, f.tableCount = nil, nil, f.tableCount+1
-	}
-	if isLast && err == nil {
-		files, err = f.appendMetadataFiles(files)
+	case isLast:
+		files, err = f.appendMetadataFiles(f.batch)
+	case f.tables == nil || f.batchBytes >= targetBytes/2:
+		files, f.batch, f.batchBytes = f.batch, nil, 0
 	}
 	return files, isLast, err
 }
 
-func (f *FileStream) getTargetFileBytes() int64 {
-	return min(max(f.estimatedBytes/streamFileCount, minStreamFileBytes), maxStreamFileBytes)
-}
-
-func (f *FileStream) getTable() *sstable.Writer {
-	if f.table == nil {
-		f.content = &tableBuffer{data: make([]byte, 0, min(f.estimatedBytes, f.getTargetFileBytes()+2*streamStepBytes))}
-		if f.tableCount == 0 {
-			f.isSourceCompressed = f.snapshot.files.MayHaveCompressedTables()
-		}
-		// The receiver plans its disk space by the size of the source's files.
-		f.table = sstable.NewWriter(f.content, f.store.engine.shared.Tables.GetWriterOptions(f.isSourceCompressed))
+func (f *FileStream) isCopyFaster() bool {
+	s, fileBytes := f.store, f.store.FileBytes()
+	if s.engine.options.AlwaysCopiesTables {
+		return true
 	}
-	return f.table
+	if tableCount := int64(f.tables.GetRemainingCount()); tableCount == 0 || fileBytes/tableCount < minCopiedTableBytes {
+		return false
+	}
+	garbage := s.measureGarbage(0)
+	return float64(garbage.sumBytes()) <= maxCopiedGarbageShare*float64(s.DiskBytes())
 }
 
-// appendMetadataFiles adds the state's table, and an empty database that ingests the tables.
+// Recycle lets a later file reuse the memory of data, which nothing may read any more. Any task may call it.
+func (f *FileStream) Recycle(data []byte) { f.buffers.put(data) }
+
+// appendMetadataFiles adds the state's table, and a database that lists the copied tables and ingests the others.
 func (f *FileStream) appendMetadataFiles(files []StreamedFile) ([]StreamedFile, error) {
-	engine, memory := f.store.engine, vfs.NewMem()
-	encodeRecord := f.record.encode
-	if f.isStateInFiles {
-		if err := f.snapshot.files.VisitState(func(value []byte) error {
-			encoded := bytes.Clone(value)
-			encodeRecord = func() []byte { return encoded }
-			return nil
-		}); err != nil {
-			return nil, err
-		}
+	memory := vfs.NewMem()
+	err := f.store.engine.shared.WriteEmpty(memory)
+	if err == nil && f.tables != nil {
+		err = f.tables.AddToManifest(memory)
 	}
-	if err := errors.Join(engine.shared.WriteEmpty(memory), engine.writeStateFile(memory, unflushedPrefix+"state", encodeRecord)); err != nil {
+	if err == nil && (f.tables == nil || !f.isStateInFiles) {
+		err = f.writeStateFile(memory)
+	}
+	if err != nil {
 		return nil, err
 	}
 	names, err := memory.List("")
@@ -157,21 +173,27 @@ func (f *FileStream) appendMetadataFiles(files []StreamedFile) ([]StreamedFile, 
 	return files, err
 }
 
+func (f *FileStream) writeStateFile(fs vfs.FS) error {
+	encodeRecord := f.record.encode
+	if f.isStateInFiles {
+		if err := f.snapshot.files.VisitState(func(value []byte) error {
+			encoded := bytes.Clone(value)
+			encodeRecord = func() []byte { return encoded }
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return f.store.engine.writeStateFile(fs, unflushedPrefix+"state", encodeRecord)
+}
+
 // Close releases the captured state. It must be called once.
 func (f *FileStream) Close() {
-	if f.table != nil {
-		_ = f.table.Close() // it is discarded
+	if f.rows != nil {
+		f.rows.close()
+	}
+	if f.tables != nil {
+		f.tables.Close()
 	}
 	f.snapshot.Close()
 }
-
-// tableBuffer implements objstorage.Writable.
-type tableBuffer struct{ data []byte }
-
-func (t *tableBuffer) Write(data []byte) error {
-	t.data = append(t.data, data...)
-	return nil
-}
-
-func (*tableBuffer) Finish() error { return nil }
-func (*tableBuffer) Abort()        {}

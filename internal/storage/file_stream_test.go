@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"sync/atomic"
@@ -18,20 +19,25 @@ import (
 	"github.com/finchline/splitkv/internal/storage/storagetest"
 )
 
-// writeStream writes the files of stream to directory, and returns their names.
-func writeStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream, directory string) (names []string) {
+// writeStreamFiles writes the files of stream to directory, and returns their names.
+func writeStreamFiles(fs vfs.FS, stream *storage.FileStream, directory string) (names []string, err error) {
 	defer stream.Close()
-	require.NoError(t, node.Disk.MkdirAll(directory, 0o700))
-	for isLast := false; !isLast; {
+	err = fs.MkdirAll(directory, 0o700)
+	for isLast := false; !isLast && err == nil; {
 		var files []storage.StreamedFile
-		var err error
 		files, isLast, err = stream.WriteStep()
-		require.NoError(t, err)
 		for _, file := range files {
-			require.NoError(t, diskio.WriteFile(node.Disk, path.Join(directory, file.Name), file.Data, vfs.WriteCategoryUnspecified))
+			err = errors.Join(err, diskio.WriteFile(fs, path.Join(directory, file.Name), file.Data, vfs.WriteCategoryUnspecified))
 			names = append(names, file.Name)
+			stream.Recycle(file.Data)
 		}
 	}
+	return names, err
+}
+
+func writeStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream, directory string) []string {
+	names, err := writeStreamFiles(node.Disk, stream, directory)
+	require.NoError(t, err)
 	return names
 }
 
@@ -45,14 +51,19 @@ func openStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream
 }
 
 func TestFileStreamHoldsTheStateAtItsStart(t *testing.T) {
+	t.Run("rows", func(t *testing.T) { checkStateAtStart(t, false) })
+	t.Run("tables", func(t *testing.T) { checkStateAtStart(t, true) })
+}
+
+func checkStateAtStart(t *testing.T, mayCopyTables bool) {
 	f := createFixture(t, 1)
 	defer f.close()
 	f.apply(20)
 	f.flush()
 	f.apply(10)
-	applied, err := f.store.StreamFiles(formatState(f.applied))
+	applied, err := f.store.StreamFiles(formatState(f.applied), mayCopyTables)
 	require.NoError(t, err)
-	durable, err := f.store.StreamDurableFiles()
+	durable, err := f.store.StreamDurableFiles(mayCopyTables)
 	require.NoError(t, err)
 	expectedIndexes := []ids.Index{f.applied, f.applied - 10}
 	f.apply(10)
@@ -70,7 +81,7 @@ func TestFileStreamOfManyStepsLosesNoRow(t *testing.T) {
 	workload := storagetest.NewWorkload(1, 13<<20, 0)
 	store, err := node.Engine.Create(storeDirectory, storage.Mark{}, nil, workload.WriteSeedTables(t, node.Engine, "/"))
 	require.NoError(t, err)
-	stream, err := store.StreamFiles(nil)
+	stream, err := store.StreamFiles(nil, false)
 	require.NoError(t, err)
 	received, fileCount := openStream(t, node, stream)
 	require.Greater(t, fileCount, 6)
@@ -109,7 +120,7 @@ func TestFileStreamMatchesItsEstimateAfterContentionEnds(t *testing.T) {
 			flushEffects(t, store, rows, 1)
 			isContended.Store(false)
 
-			stream, err := store.StreamFiles(nil)
+			stream, err := store.StreamFiles(nil, false)
 			require.NoError(t, err)
 			defer stream.Close()
 			streamedBytes := 0

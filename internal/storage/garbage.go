@@ -38,6 +38,10 @@ type garbageMeasurement struct {
 	flushedKeys [][]byte
 }
 
+func (m *garbageMeasurement) sumBytes() int64 {
+	return m.flushed.DeletedBytes + m.flushed.ReplacedBytes + m.unflushed.DeletedBytes + m.unflushed.ReplacedBytes
+}
+
 // CollectGarbage starts to reclaim the space of deleted and replaced rows, which
 // a store with few writes would otherwise keep for ever. It calls flush, from any
 // task, if that needs a Seal. It does not block, and should be called periodically.
@@ -126,5 +130,5 @@ func (s *Store) EstimateLiveBytes() int64 {
 	if m == nil || s.FileBytes() < m.fileBytes {
 		return s.DiskBytes()
 	}
-	return max(s.DiskBytes()-m.flushed.DeletedBytes-m.flushed.ReplacedBytes-m.unflushed.DeletedBytes-m.unflushed.ReplacedBytes, 0)
+	return max(s.DiskBytes()-m.sumBytes(), 0)
 }

@@ -15,6 +15,8 @@ type Snapshot struct {
 	// VisitsDeletions makes Scan also pass, with an empty value, the deleted rows
 	// that it steps over, so that its caller can bound the work.
 	VisitsDeletions bool
+	// skipsFiles limits Scan to the memory tables.
+	skipsFiles bool
 
 	mark      Mark
 	views     []memtable.View // newest first
@@ -113,6 +115,10 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 			memoryKey, memoryValue = cursor.Next()
 		}
 		return hasLimit
+	}
+	if s.skipsFiles {
+		visitMemoryRows(span.End)
+		return more, nil
 	}
 	if err := s.files.Scan(span, func(key, value []byte) bool {
 		if isReplaced := visitMemoryRows(key); more && !isReplaced {

@@ -72,6 +72,7 @@ func drawOptions(seed uint64) Options {
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Storage.TableIndexBytes = tableIndexBytes
+			options.Storage.AlwaysCopiesTables = seed/4%2 == 1
 			if seed%3 == 1 { // Otherwise these few clients send to the leaders.
 				options.FanInConfig = fanin.EagerConfig
 			}

@@ -38,9 +38,6 @@ const (
 
 	// FeatureSortedImport allows loads with a durable high-water key.
 	FeatureSortedImport = Feature(ClusterVersion3)
-
-	// FeatureFileSnapshots allows snapshots that are sent as files.
-	FeatureFileSnapshots = Feature(DevelopmentClusterVersion)
 )
 
 // Allows reports whether a cluster at version v may use feature.

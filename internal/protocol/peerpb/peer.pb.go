@@ -2674,6 +2674,8 @@ type SnapshotMessage struct {
 	Accept bool `protobuf:"varint,6,opt,name=accept,proto3" json:"accept,omitempty"`
 	// Set with accept. Only 7502f6a reads it.
 	AcceptsRounds bool `protobuf:"varint,7,opt,name=accepts_rounds,json=acceptsRounds,proto3" json:"accepts_rounds,omitempty"`
+	// Set with accept if the receiver has the space for the offer's table_bytes.
+	AcceptsTables bool `protobuf:"varint,90,opt,name=accepts_tables,json=acceptsTables,proto3" json:"accepts_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2757,6 +2759,13 @@ func (x *SnapshotMessage) GetAcceptsRounds() bool {
 	return false
 }
 
+func (x *SnapshotMessage) GetAcceptsTables() bool {
+	if x != nil {
+		return x.AcceptsTables
+	}
+	return false
+}
+
 type SnapshotOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         *v1.Shard              `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2776,8 +2785,10 @@ type SnapshotOffer struct {
 	ObsoleteNames []string `protobuf:"bytes,9,rep,name=obsolete_names,json=obsoleteNames,proto3" json:"obsolete_names,omitempty"`
 	// About the size of the files of all rounds.
 	EstimatedBytes uint64 `protobuf:"varint,15,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The same, if the sender copies its tables with their garbage instead of rewriting the live rows.
+	TableBytes    uint64 `protobuf:"varint,90,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotOffer) Reset() {
@@ -2876,6 +2887,13 @@ func (x *SnapshotOffer) GetObsoleteNames() []string {
 func (x *SnapshotOffer) GetEstimatedBytes() uint64 {
 	if x != nil {
 		return x.EstimatedBytes
+	}
+	return 0
+}
+
+func (x *SnapshotOffer) GetTableBytes() uint64 {
+	if x != nil {
+		return x.TableBytes
 	}
 	return 0
 }
@@ -3536,7 +3554,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xc1\x02\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xe8\x02\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -3545,7 +3563,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05chunk\x18\x04 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x05chunk\x12.\n" +
 	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\x12\x16\n" +
 	"\x06accept\x18\x06 \x01(\bR\x06accept\x12%\n" +
-	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\"\xfd\x02\n" +
+	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\x12%\n" +
+	"\x0eaccepts_tables\x18Z \x01(\bR\racceptsTables\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3557,7 +3576,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05round\x18\a \x01(\rR\x05round\x12%\n" +
 	"\x0eis_provisional\x18\b \x01(\bR\risProvisional\x12%\n" +
 	"\x0eobsolete_names\x18\t \x03(\tR\robsoleteNames\x12'\n" +
-	"\x0festimated_bytes\x18\x0f \x01(\x04R\x0eestimatedBytes\"\xa5\x01\n" +
+	"\x0festimated_bytes\x18\x0f \x01(\x04R\x0eestimatedBytes\x12\x1f\n" +
+	"\vtable_bytes\x18Z \x01(\x04R\n" +
+	"tableBytes\"\xa5\x01\n" +
 	"\n" +
 	"SeedReport\x12\x1d\n" +
 	"\n" +

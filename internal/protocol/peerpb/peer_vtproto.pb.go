@@ -850,6 +850,7 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.End = m.End.CloneVT()
 	r.Accept = m.Accept
 	r.AcceptsRounds = m.AcceptsRounds
+	r.AcceptsTables = m.AcceptsTables
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -873,6 +874,7 @@ func (m *SnapshotOffer) CloneVT() *SnapshotOffer {
 	r.Round = m.Round
 	r.IsProvisional = m.IsProvisional
 	r.EstimatedBytes = m.EstimatedBytes
+	r.TableBytes = m.TableBytes
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -2341,6 +2343,9 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 	if this.AcceptsRounds != that.AcceptsRounds {
 		return false
 	}
+	if this.AcceptsTables != that.AcceptsTables {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2409,6 +2414,9 @@ func (this *SnapshotOffer) EqualVT(that *SnapshotOffer) bool {
 		}
 	}
 	if this.EstimatedBytes != that.EstimatedBytes {
+		return false
+	}
+	if this.TableBytes != that.TableBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5094,6 +5102,18 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsTables {
+		i--
+		if m.AcceptsTables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AcceptsRounds {
 		i--
 		if m.AcceptsRounds {
@@ -5191,6 +5211,13 @@ func (m *SnapshotOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.EstimatedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedBytes))
@@ -6674,6 +6701,9 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	if m.AcceptsRounds {
 		n += 2
 	}
+	if m.AcceptsTables {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6726,6 +6756,9 @@ func (m *SnapshotOffer) SizeVT() (n int) {
 	}
 	if m.EstimatedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EstimatedBytes))
+	}
+	if m.TableBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12734,6 +12767,26 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRounds = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13025,6 +13078,25 @@ func (m *SnapshotOffer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EstimatedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableBytes", wireType)
+			}
+			m.TableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19762,6 +19834,26 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRounds = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20057,6 +20149,25 @@ func (m *SnapshotOffer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EstimatedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableBytes", wireType)
+			}
+			m.TableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

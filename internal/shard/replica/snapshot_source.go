@@ -17,17 +17,17 @@ func (r *Replica) sendSnapshot(member *pb.Replica, leaderTerm ids.Term, done fun
 	a, store := r.applier, r.applied.store
 	offer := &peerpb.SnapshotOffer{
 		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: member.ReplicaId, LeaderTerm: uint64(leaderTerm),
-		EstimatedBytes: uint64(store.EstimateLiveBytes()),
+		EstimatedBytes: uint64(store.EstimateLiveBytes()), TableBytes: uint64(store.DiskBytes()),
 	}
-	openStream := func(opened func(snapshot.Stream, error)) {
+	openStream := func(mayCopyTables bool, opened func(snapshot.Stream, error)) {
 		a.queue.Post(func() {
 			switch {
 			case a.store != store:
 				opened(nil, errStoreReplaced)
 			case a.IsFrozen(): // The receiver must apply the cutover itself, to create the children.
-				opened(store.StreamDurableFiles())
+				opened(store.StreamDurableFiles(mayCopyTables))
 			default:
-				opened(store.StreamFiles(a.Encode(a.retries.Encode())))
+				opened(store.StreamFiles(a.Encode(a.retries.Encode()), mayCopyTables))
 			}
 		})
 	}

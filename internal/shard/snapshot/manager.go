@@ -8,8 +8,8 @@
 //	offer with more  ------->    (the next round, pulled in the same way)
 //	                 <-------    end, once the store is installed or refused
 //
-// The sender builds the files in memory, just ahead of the pulls, and offers each
-// in a round of its own. So it writes nothing, and waits for no overloaded disk.
+// The sender builds the files in memory, just ahead of the pulls, and offers them
+// in rounds. So it writes nothing, and waits for no overloaded disk.
 //
 // Any message may be lost, repeated or reordered: the sender repeats its offer,
 // the receiver repeats its pulls, and either gives up after a silence. A failed
@@ -67,6 +67,8 @@ type Options struct {
 	// CheckOffer returns why the node refuses a snapshot. It sees the offer
 	// without files, then with them.
 	CheckOffer func(*peerpb.SnapshotOffer) error
+	// HasSpareSpace reports whether the disk could take byteCount more, and stay far from full.
+	HasSpareSpace func(byteCount int64) bool
 	// Install takes the durable store with the given name. If done gets an
 	// error, the store must be closed, and the Manager deletes it.
 	Install func(from ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error))
@@ -97,11 +99,12 @@ func NewManager(options Options) *Manager {
 type Stream interface {
 	GetIndex() ids.Index
 	WriteStep() (files []storage.StreamedFile, isLast bool, err error)
+	Recycle(data []byte)
 	Close()
 }
 
 // Source opens a Stream once the receiver has accepted the offer.
-type Source func(opened func(Stream, error))
+type Source func(mayCopyTables bool, opened func(Stream, error))
 
 // Send offers a snapshot to a node. done runs once, from a task.
 func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source, done func(error)) *Transfer {

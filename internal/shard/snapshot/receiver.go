@@ -1,12 +1,14 @@
 package snapshot
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,12 +18,20 @@ import (
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
-// syncBytes spreads a file's write-back, which would otherwise delay the log's syncs.
-const syncBytes = 512 << 10
+const (
+	// syncBytes spreads a file's write-back, which would otherwise delay the log's syncs.
+	syncBytes = 512 << 10
+	// maxUnverifiedCount bounds the open files, and keeps them in the page cache until they are verified.
+	maxUnverifiedCount = windowChunks
+	// rereadBytes at a time keep the disk busy.
+	rereadBytes = 8 * chunkBytes
+)
+
+var rereadBuffers = sync.Pool{New: func() any { return new([rereadBytes]byte) }}
 
 type receiver struct {
 	*Transfer
-	isAccepted, isInstalled bool
+	isAccepted, acceptsTables, isInstalled bool
 
 	// Chunks below nextWrite are written, and those below nextPull requested.
 	nextWrite, nextPull uint64
@@ -30,25 +40,28 @@ type receiver struct {
 	idleIntervals, idleLimit int
 	// isProbe holds the missing chunks whose pulls were repeated: true after a timeout, false after a proven loss.
 	isProbe      map[uint64]bool
-	early        map[uint64][]byte
+	early        map[uint64]*peerpb.SnapshotChunk
 	file         vfs.File
 	nextPullTime time.Duration
 	isTimerSet   bool
-	// verifiedCount is the number of files that were written and then verified.
+	// unsynced holds the files that are written, and whose verification has not begun.
+	unsynced []vfs.File
+	// verifiedCount is the number of files that were written, synced and then verified.
 	verifiedCount int
 	// digests describes the chunks that were written to each file.
 	digests map[string]fileDigest
 }
 
-// fileDigest is an io.Writer that keeps the size and the CRC-32C of its input.
+// fileDigest is the size of a file, and the CRC-32C of its chunks' checksums.
 type fileDigest struct {
 	size     int64
 	checksum uint32
 }
 
-func (d *fileDigest) Write(data []byte) (int, error) {
-	d.size, d.checksum = d.size+int64(len(data)), crc32.Update(d.checksum, checksumTable, data)
-	return len(data), nil
+func (d *fileDigest) addChunk(size int, checksum uint32) {
+	if size > 0 {
+		d.size, d.checksum = d.size+int64(size), crc32.Update(d.checksum, checksumTable, binary.LittleEndian.AppendUint32(nil, checksum))
+	}
 }
 
 // ListFileNames returns the sorted names of the files that form the store of a transfer's last offer.
@@ -67,7 +80,7 @@ func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
 
 func (r *receiver) repeat() {
 	if r.isAccepted {
-		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true})
+		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true, AcceptsTables: r.acceptsTables})
 	}
 	// Missing chunks may only be queued on a slow link, which copies of all would keep full. So only
 	// the last is pulled again. Connections keep their order, so its arrival proves the loss of the rest.
@@ -112,7 +125,7 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 		if err := r.CheckOffer(message.Offer); err != nil {
 			return err
 		}
-		r.isAccepted = true
+		r.isAccepted, r.acceptsTables = true, r.HasSpareSpace(int64(message.Offer.TableBytes))
 		r.repeat()
 	case len(message.Offer.GetFiles()) > 0 && (r.early == nil || r.offer.IsProvisional && message.Offer.Round > r.offer.Round):
 		return r.startRound(message.Offer)
@@ -124,7 +137,7 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 			crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
 			return fmt.Errorf("snapshot chunk %d has the wrong size or checksum", chunk.Index)
 		}
-		r.early[chunk.Index] = chunk.Data
+		r.early[chunk.Index] = chunk
 		return r.writeChunks()
 	}
 	return nil
@@ -151,7 +164,7 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 	}
 	r.setFiles(offer)
 	if r.early == nil {
-		r.early, r.isProbe, r.digests = make(map[uint64][]byte), make(map[uint64]bool), make(map[string]fileDigest)
+		r.early, r.isProbe, r.digests = make(map[uint64]*peerpb.SnapshotChunk), make(map[uint64]bool), make(map[string]fileDigest)
 		if err := r.FS.MkdirAll(r.getDirectory(), 0o700); err != nil {
 			return err
 		}
@@ -161,7 +174,8 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 
 func (r *receiver) pull() {
 	now := r.Runtime.Elapsed()
-	for r.nextPull < min(r.nextWrite+windowChunks, r.getChunkCount()) && !r.isTimerSet {
+	end := min(r.nextWrite+windowChunks, r.firstChunks[min(r.verifiedCount+maxUnverifiedCount, len(r.offer.Files))])
+	for r.nextPull < end && !r.isTimerSet {
 		if now < r.nextPullTime {
 			r.isTimerSet = true
 			r.Runtime.After(r.nextPullTime-now, func() { r.post(func() { r.isTimerSet = false; r.pull() }) })
@@ -176,9 +190,9 @@ func (r *receiver) pull() {
 }
 
 func (r *receiver) writeChunks() error {
-	for data, arrived := r.early[r.nextWrite]; arrived; data, arrived = r.early[r.nextWrite] {
+	for chunk, arrived := r.early[r.nextWrite]; arrived; chunk, arrived = r.early[r.nextWrite] {
 		delete(r.early, r.nextWrite)
-		if err := r.writeChunk(data); err != nil {
+		if err := r.writeChunk(chunk); err != nil {
 			return err
 		}
 		r.nextWrite++
@@ -201,14 +215,23 @@ func (r *receiver) verifyOrInstall() error {
 	return nil
 }
 
-// verifyNextFile finds damage in a table that the sender has
-// read from its disk. A chunk's checksum cannot, because it is computed after that read.
+// verifyNextFile syncs a file while the next arrives, and checks the checksums of its blocks.
+// Those are as old as the table, whereas a chunk's covers only the way from the sender's memory.
 func (r *receiver) verifyNextFile() {
 	path, spans := r.FS.PathJoin(r.getDirectory(), r.offer.Files[r.verifiedCount].Name), r.offer.Shard.Range().Spans()
+	file := r.unsynced[0]
+	r.unsynced = r.unsynced[1:]
 	r.runStep(func(done func(error)) {
-		r.Runtime.Go(func() { done(r.VerifyFile(path, spans)) })
+		r.Runtime.Go(func() {
+			err := errors.Join(file.Sync(), file.Close())
+			if err == nil {
+				err = r.VerifyFile(path, spans)
+			}
+			done(err)
+		})
 	}, func() error {
 		r.verifiedCount++
+		r.pull()
 		return r.verifyOrInstall()
 	})
 }
@@ -239,7 +262,18 @@ func checkFileDigest(fs vfs.FS, path string, expected fileDigest) error {
 		return err
 	}
 	var actual fileDigest
-	_, err = io.Copy(&actual, file)
+	buffer := rereadBuffers.Get().(*[rereadBytes]byte)
+	defer rereadBuffers.Put(buffer)
+	for err == nil {
+		var size int
+		size, err = file.ReadAt(buffer[:min(max(expected.size-actual.size+1, chunkBytes), rereadBytes)], actual.size)
+		for chunk := range slices.Chunk(buffer[:size], chunkBytes) {
+			actual.addChunk(len(chunk), crc32.Checksum(chunk, checksumTable))
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
 	if err = errors.Join(err, file.Close()); err == nil && actual != expected {
 		return fmt.Errorf("snapshot file %s has %d bytes with checksum %08x; expected %d bytes with checksum %08x",
 			path, actual.size, actual.checksum, expected.size, expected.checksum)
@@ -274,7 +308,7 @@ func (r *receiver) install() error {
 	return nil
 }
 
-func (r *receiver) writeChunk(data []byte) error {
+func (r *receiver) writeChunk(chunk *peerpb.SnapshotChunk) error {
 	position, offset, size := r.locateChunk(r.nextWrite)
 	described := r.offer.Files[position]
 	digest := r.digests[described.Name]
@@ -286,18 +320,20 @@ func (r *receiver) writeChunk(data []byte) error {
 		}
 		r.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	}
-	_, err := io.MultiWriter(&digest, r.file).Write(data) // a vfs.File may change data
+	digest.addChunk(len(chunk.Data), chunk.Checksum)
+	_, err := r.file.Write(chunk.Data)
 	if r.digests[described.Name] = digest; err != nil || offset+size < described.Size {
 		return err
 	}
-	file := r.file
-	r.file = nil
-	return errors.Join(file.Sync(), file.Close())
+	r.unsynced, r.file = append(r.unsynced, r.file), nil
+	return nil
 }
 
 func (r *receiver) cleanUp(error) {
-	if r.file != nil {
-		_ = r.file.Close() // it is about to be deleted
+	for _, file := range append(r.unsynced, r.file) {
+		if file != nil {
+			_ = file.Close() // it is about to be deleted
+		}
 	}
 	if !r.isInstalled && r.early != nil {
 		r.removeDirectory(r.getDirectory())

@@ -104,7 +104,7 @@ func (f *fixture) sendOverSlowLink(getDuration func(sentCount int) (duration tim
 	}
 	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 6)}
 	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
-		func(opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
+		func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
 	require.True(f.t, f.RunUntil(func() bool { return len(f.results) > 0 }, 5*time.Minute))
 	require.Equal(f.t, []error{nil}, f.results)
 	return float64(sentCount) / float64(transfer.getChunkCount())

@@ -20,8 +20,12 @@ type sender struct {
 	// contents has an element for each of offer.Files, which is nil once the receiver has written it.
 	contents      [][]byte
 	releasedCount int
+	// roundStart is the index of the last round's first chunk.
+	roundStart uint64
 	// pulledCount is one more than the highest chunk index that was pulled.
 	pulledCount uint64
+	// repeatedCount is the same for the chunks that were sent twice. The network may still hold such a chunk's memory.
+	repeatedCount uint64
 }
 
 // repeat also tells a receiver that is paced or installing that the sender is alive.
@@ -31,11 +35,14 @@ func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	switch pull := message.Pull; {
 	case message.Accept && !s.isAccepted:
 		s.isAccepted = true
-		s.startStream()
+		s.startStream(message.AcceptsTables)
 	case pull != nil && pull.Index < s.getChunkCount() && pull.Index >= s.firstChunks[s.releasedCount]:
 		s.sendChunk(pull.Index)
 		// The receiver pulls no further than windowChunks beyond what it has written.
 		for ; s.firstChunks[s.releasedCount+1]+windowChunks <= s.pulledCount; s.releasedCount++ {
+			if s.stream != nil && s.firstChunks[s.releasedCount] >= s.repeatedCount {
+				s.stream.Recycle(s.contents[s.releasedCount])
+			}
 			s.contents[s.releasedCount] = nil
 		}
 		s.continueStream()
@@ -43,10 +50,10 @@ func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	return nil
 }
 
-func (s *sender) startStream() {
+func (s *sender) startStream(mayCopyTables bool) {
 	var stream Stream
 	s.runBusy(func(done func(error)) {
-		s.openStream(func(opened Stream, err error) {
+		s.openStream(mayCopyTables, func(opened Stream, err error) {
 			stream = opened
 			done(err)
 		})
@@ -61,10 +68,9 @@ func (s *sender) startStream() {
 	})
 }
 
-// continueStream keeps about one file and one window ready beyond the pulls.
+// continueStream keeps about one round and one window ready beyond the pulls.
 func (s *sender) continueStream() {
-	if s.stream == nil || s.isBusy || s.isFinished ||
-		len(s.contents) > 0 && s.firstChunks[len(s.contents)-1] >= s.pulledCount+windowChunks {
+	if s.stream == nil || s.isBusy || s.isFinished || s.roundStart >= s.pulledCount+windowChunks {
 		return
 	}
 	var files []storage.StreamedFile
@@ -88,6 +94,7 @@ func (s *sender) continueStream() {
 func (s *sender) offerFiles(files []storage.StreamedFile, isLast bool) {
 	offer := s.offer.CloneVT()
 	offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, !isLast
+	s.roundStart = s.getChunkCount()
 	for _, file := range files {
 		offer.Files = append(offer.Files, &peerpb.SnapshotFile{Name: file.Name, Size: uint64(len(file.Data))})
 		s.contents = append(s.contents, file.Data)
@@ -100,6 +107,9 @@ func (s *sender) offerFiles(files []storage.StreamedFile, isLast bool) {
 }
 
 func (s *sender) sendChunk(index uint64) {
+	if index < s.pulledCount {
+		s.repeatedCount = max(s.repeatedCount, index+1)
+	}
 	for ; s.pulledCount <= index; s.pulledCount++ {
 		_, _, size := s.locateChunk(s.pulledCount)
 		s.byteCount.Add(size)

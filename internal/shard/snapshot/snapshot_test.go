@@ -67,9 +67,10 @@ func (f *fixture) newManager(self ids.NodeID) *Manager {
 		diskio.SyncDirectory(disk, string(layout)), diskio.SyncDirectory(disk, "/")))
 	return NewManager(Options{
 		Runtime: f.NewProcess("node"), Logger: slog.New(slog.DiscardHandler), FS: disk, Layout: layout, BytesPerSecond: 64 << 20,
-		Send:       func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
-		VerifyFile: func(string, []keys.Span) error { return nil },
-		CheckOffer: func(*peerpb.SnapshotOffer) error { return nil },
+		Send:          func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
+		VerifyFile:    func(string, []keys.Span) error { return nil },
+		HasSpareSpace: func(int64) bool { return true },
+		CheckOffer:    func(*peerpb.SnapshotOffer) error { return nil },
 		Install: func(_ ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
 			if f.installErr == nil {
 				require.EqualValues(f.t, streamIndex, offer.Index)
@@ -97,6 +98,7 @@ type fakeStream struct {
 }
 
 func (*fakeStream) GetIndex() ids.Index { return streamIndex }
+func (*fakeStream) Recycle([]byte)      {}
 func (s *fakeStream) Close()            { s.closedCount++ }
 
 func (s *fakeStream) WriteStep() (completed []storage.StreamedFile, isLast bool, err error) {
@@ -107,7 +109,7 @@ func (s *fakeStream) WriteStep() (completed []storage.StreamedFile, isLast bool,
 }
 
 // openStream has a delay, during which the transfer may end.
-func (f *fixture) openStream(opened func(Stream, error)) {
+func (f *fixture) openStream(_ bool, opened func(Stream, error)) {
 	f.openedCount++
 	f.After(50*time.Millisecond, func() { opened(&fakeStream{fixture: f, names: slices.Sorted(maps.Keys(files))}, nil) })
 }
@@ -164,7 +166,7 @@ func TestSenderHoldsFewFilesInMemory(t *testing.T) {
 	f.receiver.options.BytesPerSecond = 8 << 20
 	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 12)}
 	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
-		func(opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
+		func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
 	require.True(t, f.RunUntil(func() bool {
 		s := transfer.end.(*sender)
 		require.LessOrEqual(t, len(s.contents)-s.releasedCount, 4)

@@ -34,13 +34,14 @@ func NewNode(seed uint64, disk *sim.Disk) *Node {
 		n.Process.Sleep(n.Scheduler.DrawDuration(0, time.Millisecond))
 	}
 	n.Engine = storage.NewEngine(storage.Options{
-		FS:              disk,
-		Runtime:         n.Process,
-		BlockCacheBytes: 1 << 20,
-		RowCacheBytes:   64 << 10,
-		TableBytes:      2 << 10,
-		Deterministic:   true,
-		OnFailure:       func(err error) { n.Failure = err },
+		FS:                 disk,
+		Runtime:            n.Process,
+		BlockCacheBytes:    1 << 20,
+		RowCacheBytes:      64 << 10,
+		TableBytes:         2 << 10,
+		Deterministic:      true,
+		AlwaysCopiesTables: true,
+		OnFailure:          func(err error) { n.Failure = err },
 	})
 	return n
 }

@@ -3,6 +3,7 @@ package tablefile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -15,7 +16,11 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/health"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
+
+// verifyReadBytes of adjacent blocks share a system call, and fit in a core's cache.
+const verifyReadBytes = 256 << 10
 
 // Verify checks a table's blocks that a store with the rows in spans can
 // read. After a link cut, its other blocks hold only a sibling's rows, and
@@ -24,45 +29,64 @@ func Verify(fs vfs.FS, logger *slog.Logger, path string, spans []keys.Span) erro
 	if !strings.HasSuffix(path, ".sst") {
 		return nil
 	}
-	file, err := CheckedFS{FS: fs}.Open(path)
+	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	defer file.Close() // it was only read
+	return verifyFile(file, path, spans, func(damage error) {
+		logger.Warn("table is damaged outside its store's range", "path", path, "error", damage.Error())
+	})
+}
+
+func verifyFile(file vfs.File, path string, spans []keys.Span, onDamageOutside func(error)) error {
+	return classifyError(path, visitTable(&checkedFile{File: file, path: path}, sstable.ReaderOptions{}, func(reader *sstable.Reader) error {
+		layout, err := readMetadata(reader)
+		if err != nil {
+			return err
+		}
+		checksumErr := classifyError(path, validateRowBlocks(file, layout))
+		if checksumErr == nil {
+			return nil
+		}
+		if err = readRows(reader, spans); err == nil && health.IsCorruption(checksumErr) {
+			onDamageOutside(checksumErr)
+		}
+		return err
+	}))
+}
+
+// borrowedFile stays open when an sstable.Reader closes it.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+func visitTable(file vfs.File, options sstable.ReaderOptions, visit func(*sstable.Reader) error) error {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return err
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	reader, err := sstable.NewReader(context.Background(), readable, options)
 	if err != nil {
-		return errors.Join(classifyError(path, err), readable.Close())
+		return err
 	}
 	defer reader.Close() // it was only read
-	checksumErr := reader.ValidateBlockChecksums()
-	if checksumErr == nil {
-		return nil
-	}
-	if err := readReachableBlocks(reader, spans); err != nil {
-		return classifyError(path, err)
-	}
-	if health.IsCorruption(checksumErr) {
-		logger.Warn("table is damaged outside its store's range", "path", path, "error", checksumErr.Error())
-	}
-	return nil
+	return visit(reader)
 }
 
 // classifyError leaves an I/O error as it is, because it says nothing about the file's content.
 func classifyError(path string, err error) error {
-	if _, isIOError := errors.AsType[syscall.Errno](err); isIOError {
+	if _, isIOError := errors.AsType[syscall.Errno](err); isIOError || err == nil {
 		return err
 	}
 	return health.NewTableError(path, err)
 }
 
-// readReachableBlocks reads the indexes, the filters, the rows in spans and the state row.
-func readReachableBlocks(reader *sstable.Reader, spans []keys.Span) error {
+// readMetadata reads every block that holds no row.
+func readMetadata(reader *sstable.Reader) (*sstable.Layout, error) {
 	layout, err := reader.Layout() // reads the indexes
 	if err != nil {
-		return err
+		return nil, err
 	}
 	handles := []block.Handle{layout.Properties, layout.RangeDel}
 	for _, filter := range layout.Filter {
@@ -72,19 +96,55 @@ func readReachableBlocks(reader *sstable.Reader, spans []keys.Span) error {
 		buffer, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.Metadata,
 			func(*block.Metadata, []byte) error { return nil })
 		if err != nil {
-			return err
+			return nil, err
 		}
 		buffer.Release()
 	}
+	return layout, nil
+}
+
+// validateRowBlocks checks the checksums of the data and value blocks, and decodes none.
+func validateRowBlocks(file vfs.File, layout *sstable.Layout) error {
+	handles := make([]block.Handle, 0, len(layout.Data)+len(layout.ValueBlock))
+	for _, data := range layout.Data {
+		handles = append(handles, data.Handle)
+	}
+	var buffer []byte
+	if table, isInMemory := file.(memoryTable); isInMemory {
+		buffer = table.data // holds every block, so nothing is read
+	}
+	var bufferOffset uint64
+	end := layout.Footer.Offset
+	for _, handle := range append(handles, layout.ValueBlock...) {
+		size := handle.Length + block.TrailerLen
+		if max(handle.Offset, handle.Length, handle.Offset+size) > end {
+			return fmt.Errorf("the block of %d bytes at offset %d overlaps the footer at offset %d", size, handle.Offset, end)
+		}
+		if handle.Offset < bufferOffset || handle.Offset+size > bufferOffset+uint64(len(buffer)) {
+			readBytes := int(min(max(size, verifyReadBytes), end-handle.Offset))
+			buffer, bufferOffset = slices.Grow(buffer[:0], readBytes)[:readBytes], handle.Offset
+			if readCount, err := file.ReadAt(buffer, int64(bufferOffset)); readCount < readBytes {
+				return fmt.Errorf("read %d of %d bytes at offset %d: %w", readCount, readBytes, bufferOffset, err)
+			}
+		}
+		if err := tableindex.ValidateChecksum(buffer[handle.Offset-bufferOffset:][:size]); err != nil {
+			return fmt.Errorf("%d bytes at offset %d: %w", size, handle.Offset, err)
+		}
+	}
+	return nil
+}
+
+// readRows reads the rows in spans and the state row.
+func readRows(reader *sstable.Reader, spans []keys.Span) error {
 	for _, span := range append(slices.Clip(spans), StateSpan) {
 		iterator, err := reader.NewIter(sstable.NoTransforms, span.Start, span.End, sstable.AssertNoBlobHandles)
 		if err != nil {
 			return err
 		}
-		for row := iterator.SeekGE(span.Start, 0); row != nil; {
-			row = iterator.Next()
+		for row := iterator.SeekGE(span.Start, 0); row != nil && err == nil; row = iterator.Next() {
+			_, _, err = row.Value(nil) // may read a value block
 		}
-		if err := errors.Join(iterator.Error(), iterator.Close()); err != nil {
+		if err := errors.Join(err, iterator.Error(), iterator.Close()); err != nil {
 			return err
 		}
 	}

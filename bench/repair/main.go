@@ -1,0 +1,82 @@
+//go:build linux
+
+// Command repair measures how fast a replica is rebuilt, on four nodes of one machine.
+//
+// It loads one shard, and times a plain copy of a replica's files. It then moves a replica:
+// idle, under load, and as the child of a split. The idle copies read from a cold page cache.
+// At the end, the replicas must be equal.
+//
+//	go run ./bench/repair -binary ./splitkv -value-bytes 64
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"strings"
+	"time"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+)
+
+var (
+	binary        = flag.String("binary", "splitkv", "the splitkv executable")
+	dataMiB       = flag.Int("data-mib", 2048, "size of the shard's keys and values")
+	valueBytes    = flag.Int("value-bytes", 256, "size of each value")
+	writeRate     = flag.Int("rate", 10_000, "conditional writes per second during the move under load")
+	coresPerNode  = flag.Int("cores", 4, "cores of each node; 0 pins none")
+	nodeArguments = flag.String("node-arguments", "", "added to each `node start`")
+)
+
+const (
+	shardID = 2
+	// settleDuration lets the flushes, compactions and deletions of one step end before the next.
+	settleDuration = 4 * time.Second
+)
+
+func main() {
+	flag.Parse()
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) (err error) {
+	started, err := localcluster.Start(ctx, localcluster.Options{
+		Binary: *binary, CoresPerNode: *coresPerNode, NodeArguments: strings.Fields(*nodeArguments),
+	})
+	if err != nil {
+		return err
+	}
+	c := cluster{started}
+	defer func() { err = errors.Join(err, c.Destroy()) }()
+	if *coresPerNode > 0 {
+		if err := bench.PinProcess(c.ListSpareCores()[min(*coresPerNode, len(c.ListSpareCores())):]); err != nil {
+			return fmt.Errorf("-cores %d leaves no core for the load: %w", *coresPerNode, err)
+		}
+	}
+	store, err := client.New(ctx, client.Config{Endpoints: c.Endpoints()})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	var childID uint64
+	for _, step := range []func() error{
+		func() error { return errors.Join(c.addSpareNode(ctx), loadRows(ctx, store)) },
+		c.measurePlainCopy,
+		func() error { return c.measureIdleMove(ctx, "idle", shardID, 2, 3) },
+		func() error { return measureLatency(ctx, store, func() error { return c.moveReplica(ctx, shardID, 3, 2) }) },
+		func() (err error) { childID, err = c.splitOffQuarter(ctx); return err },
+		func() error { return c.measureIdleMove(ctx, "child", childID, 2, 3) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+		time.Sleep(settleDuration)
+	}
+	return c.verifyShard(ctx, childID)
+}

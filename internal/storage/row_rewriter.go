@@ -1,0 +1,97 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
+)
+
+// rewriteStepBytes take a core for about 2 ms.
+const rewriteStepBytes = 1 << 20
+
+// rowRewriter writes the rows of a Snapshot, in short steps, as disjoint tables in memory that OpenExport ingests.
+type rowRewriter struct {
+	snapshot *Snapshot
+	// A table ends once it has targetBytes, and needs about bufferBytes.
+	targetBytes, bufferBytes int
+	mustCompress             bool
+	// bounds are the keys ahead, in order, at which a table must end.
+	bounds [][]byte
+	// nextKey is the first store key that has not been written.
+	nextKey    []byte
+	table      *sstable.Writer // nil between tables
+	tableEnd   []byte
+	content    *tablefile.Buffer
+	tableCount int
+}
+
+// newRowRewriter blocks on I/O. With isFlush, it writes what a flush would: the rows and deletions of the memory tables.
+func newRowRewriter(snapshot *Snapshot, targetBytes int, isFlush bool) (_ *rowRewriter, err error) {
+	store := snapshot.files.store
+	w := &rowRewriter{snapshot: snapshot, targetBytes: targetBytes, nextKey: tablefile.RowSpan.Start}
+	totalBytes := store.DiskBytes()
+	if isFlush {
+		snapshot.skipsFiles, snapshot.VisitsDeletions = true, true
+		w.bounds, err = store.db.ListFlushBounds()
+		totalBytes = store.MemoryBytes()
+	} else {
+		// The receiver plans its disk space by the size of the source's files.
+		w.mustCompress = snapshot.files.MayHaveCompressedTables()
+	}
+	w.bufferBytes = min(int(totalBytes), targetBytes+rewriteStepBytes)
+	return w, err
+}
+
+// writeStep returns a file with a name if the step completed one.
+func (w *rowRewriter) writeStep(getBuffer func(byteCount int) []byte) (file StreamedFile, isLast bool, err error) {
+	stepBytes := 0
+	var writeErr error
+	isLast = true
+	err = w.snapshot.Scan(keys.Span{Start: w.nextKey, End: tablefile.RowSpan.End}, func(key, value []byte) bool {
+		if w.table == nil {
+			w.startTable(key, getBuffer(w.bufferBytes))
+		}
+		if stepBytes >= rewriteStepBytes || bytes.Compare(key, w.tableEnd) >= 0 {
+			w.nextKey, isLast = bytes.Clone(key), false
+			return false
+		}
+		if stepBytes += len(key) + len(value); len(value) == 0 {
+			writeErr = w.table.Delete(key)
+		} else {
+			writeErr = w.table.Set(key, value)
+		}
+		return writeErr == nil
+	})
+	if err = errors.Join(err, writeErr); err != nil {
+		return file, false, err
+	}
+	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || len(w.content.Data) >= w.targetBytes) {
+		err = w.table.Close()
+		file = StreamedFile{fmt.Sprint(unflushedPrefix, w.tableCount), w.content.Data}
+		w.table, w.content, w.tableCount = nil, nil, w.tableCount+1
+	}
+	return file, isLast, err
+}
+
+func (w *rowRewriter) startTable(firstKey, buffer []byte) {
+	for len(w.bounds) > 0 && bytes.Compare(w.bounds[0], firstKey) <= 0 {
+		w.bounds = w.bounds[1:]
+	}
+	// A table that crossed key spaces would overlap the rest of the first.
+	if w.tableEnd = []byte{firstKey[0] + 1}; len(w.bounds) > 0 && bytes.Compare(w.bounds[0], w.tableEnd) < 0 {
+		w.tableEnd = w.bounds[0]
+	}
+	w.content = &tablefile.Buffer{Data: buffer}
+	w.table = sstable.NewWriter(w.content, w.snapshot.files.store.db.Tables.GetWriterOptions(w.mustCompress))
+}
+
+func (w *rowRewriter) close() {
+	if w.table != nil {
+		_ = w.table.Close() // it is discarded
+	}
+}
