@@ -17,7 +17,7 @@ import (
 	"github.com/finchline/splitkv/client"
 )
 
-const baselineDuration = 5 * time.Second
+const baselineDuration = 3 * time.Second
 
 func formatKey(row int) string { return fmt.Sprintf("seat/%07d#%03d", row/500, row%500) }
 

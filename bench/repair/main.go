@@ -25,7 +25,7 @@ import (
 
 var (
 	binary        = flag.String("binary", "splitkv", "the splitkv executable")
-	dataMiB       = flag.Int("data-mib", 2048, "size of the shard's keys and values")
+	dataMiB       = flag.Int("data-mib", 1024, "size of the shard's keys and values")
 	valueBytes    = flag.Int("value-bytes", 256, "size of each value")
 	writeRate     = flag.Int("rate", 10_000, "conditional writes per second during the move under load")
 	coresPerNode  = flag.Int("cores", 4, "cores of each node; 0 pins none")
@@ -35,7 +35,7 @@ var (
 const (
 	shardID = 2
 	// settleDuration lets the flushes, compactions and deletions of one step end before the next.
-	settleDuration = 4 * time.Second
+	settleDuration = 2 * time.Second
 )
 
 func main() {

@@ -24,6 +24,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// SnapshotPace is the change of a transfer's rate that one end's requests call for.
+type SnapshotPace int32
+
+const (
+	SnapshotPace_SNAPSHOT_PACE_UNSPECIFIED SnapshotPace = 0
+	SnapshotPace_SNAPSHOT_PACE_SLOWER      SnapshotPace = 1
+	SnapshotPace_SNAPSHOT_PACE_FASTER      SnapshotPace = 2
+	// The node serves hardly any request.
+	SnapshotPace_SNAPSHOT_PACE_UNLIMITED SnapshotPace = 3
+)
+
+// Enum value maps for SnapshotPace.
+var (
+	SnapshotPace_name = map[int32]string{
+		0: "SNAPSHOT_PACE_UNSPECIFIED",
+		1: "SNAPSHOT_PACE_SLOWER",
+		2: "SNAPSHOT_PACE_FASTER",
+		3: "SNAPSHOT_PACE_UNLIMITED",
+	}
+	SnapshotPace_value = map[string]int32{
+		"SNAPSHOT_PACE_UNSPECIFIED": 0,
+		"SNAPSHOT_PACE_SLOWER":      1,
+		"SNAPSHOT_PACE_FASTER":      2,
+		"SNAPSHOT_PACE_UNLIMITED":   3,
+	}
+)
+
+func (x SnapshotPace) Enum() *SnapshotPace {
+	p := new(SnapshotPace)
+	*p = x
+	return p
+}
+
+func (x SnapshotPace) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotPace) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_peerpb_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (SnapshotPace) Type() protoreflect.EnumType {
+	return &file_internal_protocol_peerpb_peer_proto_enumTypes[0]
+}
+
+func (x SnapshotPace) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotPace.Descriptor instead.
+func (SnapshotPace) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{0}
+}
+
 type Absence_Reason int32
 
 const (
@@ -63,11 +117,11 @@ func (x Absence_Reason) String() string {
 }
 
 func (Absence_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_peerpb_peer_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_peerpb_peer_proto_enumTypes[1].Descriptor()
 }
 
 func (Absence_Reason) Type() protoreflect.EnumType {
-	return &file_internal_protocol_peerpb_peer_proto_enumTypes[0]
+	return &file_internal_protocol_peerpb_peer_proto_enumTypes[1]
 }
 
 func (x Absence_Reason) Number() protoreflect.EnumNumber {
@@ -123,11 +177,11 @@ func (x CaptureMessage_Step) String() string {
 }
 
 func (CaptureMessage_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_peerpb_peer_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_peerpb_peer_proto_enumTypes[2].Descriptor()
 }
 
 func (CaptureMessage_Step) Type() protoreflect.EnumType {
-	return &file_internal_protocol_peerpb_peer_proto_enumTypes[1]
+	return &file_internal_protocol_peerpb_peer_proto_enumTypes[2]
 }
 
 func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
@@ -2676,6 +2730,8 @@ type SnapshotMessage struct {
 	AcceptsRounds bool `protobuf:"varint,7,opt,name=accepts_rounds,json=acceptsRounds,proto3" json:"accepts_rounds,omitempty"`
 	// Set with accept if the receiver has the space for the offer's table_bytes.
 	AcceptsTables bool `protobuf:"varint,90,opt,name=accepts_tables,json=acceptsTables,proto3" json:"accepts_tables,omitempty"`
+	// Set with offer.
+	Pace          SnapshotPace `protobuf:"varint,91,opt,name=pace,proto3,enum=splitkv.peer.v1.SnapshotPace" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2764,6 +2820,13 @@ func (x *SnapshotMessage) GetAcceptsTables() bool {
 		return x.AcceptsTables
 	}
 	return false
+}
+
+func (x *SnapshotMessage) GetPace() SnapshotPace {
+	if x != nil {
+		return x.Pace
+	}
+	return SnapshotPace_SNAPSHOT_PACE_UNSPECIFIED
 }
 
 type SnapshotOffer struct {
@@ -3554,7 +3617,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xe8\x02\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\x9b\x03\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -3564,7 +3627,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\x12\x16\n" +
 	"\x06accept\x18\x06 \x01(\bR\x06accept\x12%\n" +
 	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\x12%\n" +
-	"\x0eaccepts_tables\x18Z \x01(\bR\racceptsTables\"\x9e\x03\n" +
+	"\x0eaccepts_tables\x18Z \x01(\bR\racceptsTables\x121\n" +
+	"\x04pace\x18[ \x01(\x0e2\x1d.splitkv.peer.v1.SnapshotPaceR\x04pace\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3621,7 +3685,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tTxnCommit\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversionB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\aversion\x18\x03 \x01(\x04R\aversion*~\n" +
+	"\fSnapshotPace\x12\x1d\n" +
+	"\x19SNAPSHOT_PACE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14SNAPSHOT_PACE_SLOWER\x10\x01\x12\x18\n" +
+	"\x14SNAPSHOT_PACE_FASTER\x10\x02\x12\x1b\n" +
+	"\x17SNAPSHOT_PACE_UNLIMITED\x10\x03B7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once
@@ -3635,121 +3704,123 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
-	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
-	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
-	(*Message)(nil),               // 2: splitkv.peer.v1.Message
-	(*MemberEpoch)(nil),           // 3: splitkv.peer.v1.MemberEpoch
-	(*MessageBatch)(nil),          // 4: splitkv.peer.v1.MessageBatch
-	(*ReplicaMessage)(nil),        // 5: splitkv.peer.v1.ReplicaMessage
-	(*EntryChecksum)(nil),         // 6: splitkv.peer.v1.EntryChecksum
-	(*WatchRenewal)(nil),          // 7: splitkv.peer.v1.WatchRenewal
-	(*ReadIndexQuery)(nil),        // 8: splitkv.peer.v1.ReadIndexQuery
-	(*ReadIndexReply)(nil),        // 9: splitkv.peer.v1.ReadIndexReply
-	(*CommitHint)(nil),            // 10: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 11: splitkv.peer.v1.Raft
-	(*MemberHold)(nil),            // 12: splitkv.peer.v1.MemberHold
-	(*Entry)(nil),                 // 13: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 14: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 15: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 16: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 17: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 18: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 19: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 20: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 21: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 22: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 23: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 24: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 25: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 26: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 27: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 28: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 29: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 30: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 31: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 32: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 33: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 34: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 35: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 36: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 37: splitkv.peer.v1.TxnCommit
-	(*WatchQuery)(nil),            // 38: splitkv.peer.v1.WatchQuery
-	(*WatchReply)(nil),            // 39: splitkv.peer.v1.WatchReply
-	(*v1.SplitProgress)(nil),      // 40: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 41: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 42: splitkv.v1.Request
-	(*v1.Response)(nil),           // 43: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 44: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 45: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 46: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 47: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 48: splitkv.v1.GetNodeResponse
+	(SnapshotPace)(0),             // 0: splitkv.peer.v1.SnapshotPace
+	(Absence_Reason)(0),           // 1: splitkv.peer.v1.Absence.Reason
+	(CaptureMessage_Step)(0),      // 2: splitkv.peer.v1.CaptureMessage.Step
+	(*Message)(nil),               // 3: splitkv.peer.v1.Message
+	(*MemberEpoch)(nil),           // 4: splitkv.peer.v1.MemberEpoch
+	(*MessageBatch)(nil),          // 5: splitkv.peer.v1.MessageBatch
+	(*ReplicaMessage)(nil),        // 6: splitkv.peer.v1.ReplicaMessage
+	(*EntryChecksum)(nil),         // 7: splitkv.peer.v1.EntryChecksum
+	(*WatchRenewal)(nil),          // 8: splitkv.peer.v1.WatchRenewal
+	(*ReadIndexQuery)(nil),        // 9: splitkv.peer.v1.ReadIndexQuery
+	(*ReadIndexReply)(nil),        // 10: splitkv.peer.v1.ReadIndexReply
+	(*CommitHint)(nil),            // 11: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 12: splitkv.peer.v1.Raft
+	(*MemberHold)(nil),            // 13: splitkv.peer.v1.MemberHold
+	(*Entry)(nil),                 // 14: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 15: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 16: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 17: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 18: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 19: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 20: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 21: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 22: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 23: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 24: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 25: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 26: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 27: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 28: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 29: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 30: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 31: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 32: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 33: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 34: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 35: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 36: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 37: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 38: splitkv.peer.v1.TxnCommit
+	(*WatchQuery)(nil),            // 39: splitkv.peer.v1.WatchQuery
+	(*WatchReply)(nil),            // 40: splitkv.peer.v1.WatchReply
+	(*v1.SplitProgress)(nil),      // 41: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 42: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 43: splitkv.v1.Request
+	(*v1.Response)(nil),           // 44: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 45: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 46: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 47: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 48: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 49: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
-	20, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
-	5,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	20, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	17, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	17, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	36, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	23, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	24, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	38, // 9: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
-	39, // 10: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
-	30, // 11: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	2,  // 12: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	11, // 13: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	14, // 14: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	15, // 15: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	16, // 16: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	19, // 17: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	32, // 18: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	18, // 19: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	10, // 20: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	8,  // 21: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
-	9,  // 22: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
-	7,  // 23: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
-	6,  // 24: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	13, // 25: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	12, // 26: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	40, // 27: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	41, // 28: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	41, // 29: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	41, // 30: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 31: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	21, // 32: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	22, // 33: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	42, // 34: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	26, // 35: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	25, // 36: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	43, // 37: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	29, // 38: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	25, // 39: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	27, // 40: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	44, // 41: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	28, // 42: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	45, // 43: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	46, // 44: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	47, // 45: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	48, // 46: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	31, // 47: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	34, // 48: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	34, // 49: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	35, // 50: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	41, // 51: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	33, // 52: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 53: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	46, // 54: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	37, // 55: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	4,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
+	21, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	6,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
+	21, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	18, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	18, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	37, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	24, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	25, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	39, // 9: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
+	40, // 10: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
+	31, // 11: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	3,  // 12: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	12, // 13: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	15, // 14: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	16, // 15: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	17, // 16: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	20, // 17: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	33, // 18: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	19, // 19: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	11, // 20: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	9,  // 21: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	10, // 22: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	8,  // 23: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
+	7,  // 24: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	14, // 25: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	13, // 26: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	41, // 27: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	42, // 28: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	42, // 29: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	42, // 30: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	1,  // 31: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	22, // 32: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	23, // 33: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	43, // 34: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	27, // 35: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	26, // 36: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	44, // 37: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	30, // 38: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	26, // 39: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	28, // 40: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	45, // 41: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	29, // 42: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	46, // 43: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	47, // 44: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	48, // 45: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	49, // 46: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	32, // 47: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	35, // 48: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	35, // 49: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	36, // 50: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	0,  // 51: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
+	42, // 52: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	34, // 53: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	2,  // 54: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	47, // 55: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	38, // 56: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3773,7 +3844,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,

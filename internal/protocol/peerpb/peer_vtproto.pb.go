@@ -851,6 +851,7 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.Accept = m.Accept
 	r.AcceptsRounds = m.AcceptsRounds
 	r.AcceptsTables = m.AcceptsTables
+	r.Pace = m.Pace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2344,6 +2345,9 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 		return false
 	}
 	if this.AcceptsTables != that.AcceptsTables {
+		return false
+	}
+	if this.Pace != that.Pace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5102,6 +5106,13 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.AcceptsTables {
 		i--
 		if m.AcceptsTables {
@@ -6703,6 +6714,9 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	}
 	if m.AcceptsTables {
 		n += 3
+	}
+	if m.Pace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pace))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12787,6 +12801,25 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsTables = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pace", wireType)
+			}
+			m.Pace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pace |= SnapshotPace(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19854,6 +19887,25 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsTables = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pace", wireType)
+			}
+			m.Pace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pace |= SnapshotPace(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

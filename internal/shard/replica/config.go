@@ -18,7 +18,7 @@ type Config struct {
 	LogRetainBytes, LogHoldBytes int64
 	// LogFlushBytes is how much of the node's log may follow a row before its store is flushed.
 	LogFlushBytes int64
-	// SnapshotBytesPerSecond paces each incoming snapshot.
+	// SnapshotBytesPerSecond caps each incoming snapshot.
 	SnapshotBytesPerSecond int64
 	// RetireTimeout is the longest that a frozen parent waits for its last replica.
 	RetireTimeout time.Duration
@@ -37,7 +37,7 @@ func (c Config) WithDefaults() Config {
 		DiskReserveBytes:       cmp.Or(c.DiskReserveBytes, 512<<20),
 		LogFlushBytes:          cmp.Or(c.LogFlushBytes, c.LogRetainBytes, 512<<20),
 		LogRetainBytes:         cmp.Or(c.LogRetainBytes, 512<<20),
-		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
+		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 4<<30),
 		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),
 		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
 		// A watched on-sale logs about 10 GiB in this time.

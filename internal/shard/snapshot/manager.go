@@ -59,8 +59,9 @@ type Options struct {
 	Logger  *slog.Logger
 	FS      vfs.FS
 	Layout  catalog.Layout
-	// BytesPerSecond paces each incoming transfer.
+	// BytesPerSecond caps each incoming transfer. Below that, GetForeground of both ends sets the rate.
 	BytesPerSecond int64
+	GetForeground  func() Foreground
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
 	// VerifyFile keeps a receiver from installing a damaged table.
 	VerifyFile func(path string, spans []keys.Span) error
@@ -78,6 +79,7 @@ type Options struct {
 type Manager struct {
 	options Options
 	steps   stepQueue
+	delays  delayMonitor
 
 	mu        sync.Mutex
 	transfers map[uint64]*Transfer

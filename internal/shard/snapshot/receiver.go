@@ -44,6 +44,10 @@ type receiver struct {
 	file         vfs.File
 	nextPullTime time.Duration
 	isTimerSet   bool
+	pacer        pacer
+	senderPace   peerpb.SnapshotPace
+	// intervalBytes were pulled since the last tick.
+	intervalBytes uint64
 	// unsynced holds the files that are written, and whose verification has not begun.
 	unsynced []vfs.File
 	// verifiedCount is the number of files that were written, synced and then verified.
@@ -79,6 +83,8 @@ func (r *receiver) getName() string      { return catalog.NameStore(r.offer.Shar
 func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
 
 func (r *receiver) repeat() {
+	r.pacer.update(r.senderPace, r.pace, float64(r.intervalBytes)/repeatInterval.Seconds())
+	r.intervalBytes = 0
 	if r.isAccepted {
 		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true, AcceptsTables: r.acceptsTables})
 	}
@@ -120,6 +126,9 @@ func (r *receiver) recordArrival(index uint64) {
 }
 
 func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
+	if message.Offer != nil {
+		r.senderPace = message.Pace
+	}
 	switch chunk := message.Chunk; {
 	case message.Offer != nil && !r.isAccepted:
 		if err := r.CheckOffer(message.Offer); err != nil {
@@ -183,7 +192,8 @@ func (r *receiver) pull() {
 		}
 		_, _, size := r.locateChunk(r.nextPull)
 		const burst = 5 * time.Millisecond // absorbs timer latency
-		r.nextPullTime = max(r.nextPullTime, now-burst) + time.Duration(size)*time.Second/time.Duration(r.BytesPerSecond)
+		r.nextPullTime = max(r.nextPullTime, now-burst) + time.Duration(size)*time.Second/time.Duration(r.pacer.getRate(r.BytesPerSecond))
+		r.intervalBytes += size
 		r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: r.nextPull}})
 		r.nextPull++
 	}

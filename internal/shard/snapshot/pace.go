@@ -1,0 +1,101 @@
+package snapshot
+
+import (
+	"sync"
+	"time"
+
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// Beside requests, a transfer starts at initialBytesPerSecond, and its rate changes each repeatInterval.
+// minBytesPerSecond keeps a repair going where the delay has another cause. A disk or a core that
+// cannot afford even that makes it wait by itself. See journal/file-snapshots.md.
+const (
+	initialBytesPerSecond = 128 << 20
+	minBytesPerSecond     = 64 << 20
+	rateIncrease          = 1.15
+	rateDecrease          = 0.7
+
+	// Transfers may raise Foreground.Delay to maxDelayRatio times its earlier value, plus delayTolerance.
+	maxDelayRatio  = 1.5
+	delayTolerance = 500 * time.Microsecond
+	// After settleDuration, Foreground.Delay no longer shows the last transfer.
+	settleDuration = 2 * time.Second
+	// A node counts as idle below minOperationsPerSecond.
+	minOperationsPerSecond = 40
+)
+
+// Foreground describes a node's requests.
+type Foreground struct {
+	// Delay is how long the slower ones have recently waited for cores, the disk and the network.
+	Delay time.Duration
+	// OperationCount is cumulative, and covers the log's syncs and the reads.
+	OperationCount uint64
+}
+
+// delayMonitor compares a node's requests with those before its present series of transfers. It is safe for concurrent use.
+type delayMonitor struct {
+	mu            sync.Mutex
+	baselineDelay time.Duration
+	last          Foreground
+	lastTime      time.Duration
+	hasReading    bool
+	pace          peerpb.SnapshotPace
+}
+
+// getPace must be called each repeatInterval by every transfer.
+func (m *delayMonitor) getPace(reading Foreground, now time.Duration) peerpb.SnapshotPace {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch elapsed := now - m.lastTime; {
+	case !m.hasReading || elapsed > settleDuration:
+		m.baselineDelay, m.pace = reading.Delay, peerpb.SnapshotPace_SNAPSHOT_PACE_UNSPECIFIED
+	case elapsed < repeatInterval/2:
+		return m.pace
+	case float64(reading.OperationCount-m.last.OperationCount) < minOperationsPerSecond*elapsed.Seconds():
+		m.pace = peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED
+	case reading.Delay > time.Duration(maxDelayRatio*float64(m.baselineDelay))+delayTolerance:
+		m.pace = peerpb.SnapshotPace_SNAPSHOT_PACE_SLOWER
+	default:
+		m.pace = peerpb.SnapshotPace_SNAPSHOT_PACE_FASTER
+	}
+	m.last, m.lastTime, m.hasReading = reading, now, true
+	return m.pace
+}
+
+// pacer holds the rate of one transfer. The zero value is ready for use.
+type pacer struct {
+	// bytesPerSecond applies unless isUnlimited.
+	bytesPerSecond float64
+	isUnlimited    bool
+}
+
+// update takes the pace of each end, and the rate that the last interval achieved.
+func (p *pacer) update(sender, receiver peerpb.SnapshotPace, achievedBytesPerSecond float64) {
+	rate := p.getLimitedRate()
+	isEither := func(pace peerpb.SnapshotPace) bool { return sender == pace || receiver == pace }
+	switch p.isUnlimited = false; {
+	case isEither(peerpb.SnapshotPace_SNAPSHOT_PACE_SLOWER):
+		rate *= rateDecrease
+	case isEither(peerpb.SnapshotPace_SNAPSHOT_PACE_UNSPECIFIED):
+	case isEither(peerpb.SnapshotPace_SNAPSHOT_PACE_FASTER):
+		rate = max(rate, min(rate, achievedBytesPerSecond)*rateIncrease) // A rate that was not reached is unproven.
+	default:
+		p.isUnlimited = true
+	}
+	p.bytesPerSecond = max(rate, minBytesPerSecond)
+}
+
+func (p *pacer) getLimitedRate() float64 {
+	if p.bytesPerSecond == 0 {
+		return initialBytesPerSecond
+	}
+	return p.bytesPerSecond
+}
+
+func (p *pacer) getRate(maxBytesPerSecond int64) int64 {
+	if p.isUnlimited {
+		return maxBytesPerSecond
+	}
+	return min(int64(p.getLimitedRate()), maxBytesPerSecond)
+}

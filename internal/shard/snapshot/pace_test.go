@@ -1,0 +1,50 @@
+package snapshot
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// findFinalRate runs two transfers in a row, from a node whose delay getDelay derives from the rate.
+func findFinalRate(operationsPerInterval uint64, getDelay func(rate int64) time.Duration) (rate int64) {
+	var monitor delayMonitor
+	var transfer pacer
+	for interval := range uint64(200) {
+		if interval == 100 {
+			transfer = pacer{}
+		}
+		pace := monitor.getPace(Foreground{getDelay(rate), interval * operationsPerInterval}, time.Duration(interval)*repeatInterval)
+		transfer.update(pace, peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED, float64(rate))
+		rate = transfer.getRate(4 << 30)
+	}
+	return rate
+}
+
+func TestRateFollowsTheDelayOfRequests(t *testing.T) {
+	getDelay := func(rate int64) time.Duration {
+		return time.Millisecond + time.Duration(rate)*time.Millisecond/(400<<20)
+	}
+	require.InEpsilon(t, 400<<20, findFinalRate(100, getDelay), 1-rateDecrease)
+	require.EqualValues(t, 4<<30, findFinalRate(0, getDelay))
+	require.EqualValues(t, minBytesPerSecond, findFinalRate(100, func(rate int64) time.Duration { return time.Duration(rate) }))
+}
+
+func TestDelayAtEitherEndSlowsTheTransfer(t *testing.T) {
+	for _, isSenderDelayed := range []bool{false, true} {
+		f := newFixture(t, 1)
+		delayed := map[bool]*Manager{false: f.receiver, true: f.sender}[isSenderDelayed]
+		delayed.options.GetForeground = func() Foreground { return Foreground{f.Elapsed(), uint64(f.Elapsed())} }
+		f.receiver.options.BytesPerSecond = 8 << 20
+		stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 3)}
+		transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
+			func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(error) {})
+		f.RunFor(5 * repeatInterval)
+		require.EqualValues(t, minBytesPerSecond, f.receiver.transfers[transfer.id].end.(*receiver).pacer.getRate(1<<30))
+	}
+}
