@@ -69,7 +69,9 @@ func run(ctx context.Context) (err error) {
 		func() error { return errors.Join(c.addSpareNode(ctx), loadRows(ctx, store)) },
 		c.measurePlainCopy,
 		func() error { return c.measureIdleMove(ctx, "idle", shardID, 2, 3) },
-		func() error { return measureLatency(ctx, store, func() error { return c.moveReplica(ctx, shardID, 3, 2) }) },
+		func() error {
+			return measureLatency(ctx, store, func() error { return c.moveReplica(ctx, shardID, 3, 2) })
+		},
 		func() (err error) { childID, err = c.splitOffQuarter(ctx); return err },
 		func() error { return c.measureIdleMove(ctx, "child", childID, 2, 3) },
 	} {
