@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// compressedMarker, which no effect starts with, precedes a Zstandard frame of effects.
-	compressedMarker = effectFlagLimit
+	// compressedMarker precedes a Zstandard frame of effects, and is part of the stored format.
+	// No effect starts with it, because effectIsExpiry always comes with effectHasExpiry.
+	compressedMarker = 64
 	// The log pads each batch to 4 KiB, so a smaller entry gains nothing.
 	minCompressedBytes = 4 << 10
 	// Compression must save 1/minSavingDivisor of the bytes. Otherwise the
