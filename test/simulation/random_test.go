@@ -73,8 +73,10 @@ func drawOptions(seed uint64) Options {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Storage.TableIndexBytes = tableIndexBytes
 			options.Storage.AlwaysCopiesTables = seed/4%2 == 1
-			if seed%3 == 1 { // Otherwise these few clients send to the leaders.
+			// Selecting clients avoid a home that leads all the time, or only in surges. Half of the latter send to the leaders.
+			if seed%6 != 5 {
 				options.FanInConfig = fanin.EagerConfig
+				options.FanInConfig.SurgeRate *= float64(1 + 8*(seed%3/2))
 			}
 			setDiskUtilization(options, float64(seed/2%2)) // selects whether entries are compressed
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -457,6 +458,23 @@ func TestUpgradeWithAllNodesStoppedCorrectsEpochFromBeforeRollback(t *testing.T)
 		s.Greater(s.readIdentity(s.leader).DiskEpoch, uint64(1<<63))
 		s.True(s.writeDuringRepair(), s.findUnavailableReason(s.leader, s.parentID))
 	}, withNodeCount(4), func(o *Options) { o.InitialVersion = ids.ClusterVersion2 })
+}
+
+// If the third voter fails before the two have exchanged a message, the wrong epoch looks like that of a newer copy.
+func TestUncorrectedEpochStopsShardOnlyUntilVoterReturnsOrDiskIsConfirmed(t *testing.T) {
+	runScenarios(t, nameVariants("voter returns", "disk is confirmed"), func(s *scenario, variant string) {
+		s.shareSystemShard()
+		s.storeEpochFromBeforeRollback()
+		if !s.writeDuringRepair() {
+			s.Contains(s.findUnavailableReason(s.leader, s.parentID), "have not answered")
+		}
+		if variant == "voter returns" {
+			s.other.Start()
+		} else {
+			s.leader.Call(func(n *node.Node) { n.ConfirmDisk() })
+		}
+		s.put(leftKey, "2")
+	}, withNodeCount(4))
 }
 
 func (s *scenario) readIdentity(m *Machine) *statepb.Identity {
