@@ -1,6 +1,7 @@
 package data_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -9,7 +10,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +34,29 @@ func runLostShardProcedure(t *testing.T, variables ...string) string {
 	output, err := shell.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return string(output)
+}
+
+// startTransactionsWithHome keeps locks under otherPrefix, which only the shard of homePrefix can decide. They change no record.
+func startTransactionsWithHome(t *testing.T, store *client.Client, homePrefix, otherPrefix string) (stop func()) {
+	const writerCount = 32
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	var appliedCount atomic.Int64
+	for writer := range writerCount {
+		ops := []client.Op{client.OpDelete(fmt.Sprint(homePrefix, writer)), client.OpDelete(fmt.Sprint(otherPrefix, writer))}
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := store.Txn(ctx, ops); err == nil {
+					appliedCount.Add(1)
+				}
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return appliedCount.Load() > 4*writerCount }, harness.Timeout, time.Millisecond)
+	return func() {
+		cancel()
+		writers.Wait()
+	}
 }
 
 func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
@@ -80,13 +107,15 @@ func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
 		}
 	}
 	require.True(t, isLost["a"])
+	stopTransactions := startTransactionsWithHome(t, store, "a", "b")
 	for _, member := range lostNodes {
 		require.NoError(t, cluster.Kill(cluster.FindIndex(member.NodeID())))
 	}
+	stopTransactions()
 
 	lostList := strings.Join(slices.Sorted(maps.Keys(lostIDs)), ",")
-	runBackup := func(shardIDs string) harness.Result {
-		return harness.RunOn(t, cluster, "backup", t.TempDir(), "--lost-shards", shardIDs, "--fill-from", lastBackup)
+	runBackup := func(shardIDs, earlierBackup string, flags ...string) harness.Result {
+		return harness.RunOn(t, cluster, append([]string{"backup", t.TempDir(), "--lost-shards", shardIDs, "--fill-from", earlierBackup}, flags...)...)
 	}
 	replacement := startCluster(t, 1)
 	output := runLostShardProcedure(t, "OLD_CLUSTER="+strings.Join(cluster.Endpoints(), ","), "NEW_CLUSTER="+replacement.Endpoints()[0],
@@ -102,12 +131,16 @@ func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
 		require.Equal(t, !isLost[prefix], changeSeats(restored, prefix).Replayed, prefix)
 	}
 
-	runBackup(fmt.Sprint(lostList, ",", sibling.Id)).RequireFailure(t, exitConflict, fmt.Sprintf("shard %d is not lost", sibling.Id))
-	runBackup("999").RequireFailure(t, exitNotFound, "shard 999 owns no keys")
+	runBackup(fmt.Sprint(lostList, ",", sibling.Id), lastBackup).RequireFailure(t, exitConflict, fmt.Sprintf("shard %d is not lost", sibling.Id))
+	runBackup("999", lastBackup).RequireFailure(t, exitNotFound, "shard 999 owns no keys")
+	otherBackup := filepath.Join(t.TempDir(), "other")
+	harness.RunOn(t, replacement, "backup", otherBackup).RequireSuccess(t)
+	runBackup(lostList, otherBackup).RequireFailure(t, exitConflict, "add --fill-cluster-id "+replacement.GetID())
+	runBackup(lostList, otherBackup, "--fill-cluster-id", replacement.GetID()).RequireSuccess(t)
 	pieces, err := filepath.Glob(filepath.Join(lastBackup, "*.piece"))
 	require.NoError(t, err)
 	for _, piece := range pieces {
 		require.NoError(t, os.Truncate(piece, 0))
 	}
-	runBackup(lostList).RequireFailure(t, exitViolation, "checksum mismatch")
+	runBackup(lostList, lastBackup).RequireFailure(t, exitViolation, "checksum mismatch")
 }

@@ -2287,8 +2287,11 @@ type ReadShardRequest struct {
 	ShardId   uint64 `protobuf:"varint,3,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The caller reads lacks_idempotency_results. Otherwise a shard that lacks some fails with FAILED_PRECONDITION.
 	AcceptsMissingResults bool `protobuf:"varint,4,opt,name=accepts_missing_results,json=acceptsMissingResults,proto3" json:"accepts_missing_results,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Without capture_id, a shard with locks fails with UNAVAILABLE. But a transaction whose home
+	// is in the range of one of these shards can never be decided, and is read as aborted.
+	LostShards    []*Shard `protobuf:"bytes,80,rep,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
@@ -2347,6 +2350,13 @@ func (x *ReadShardRequest) GetAcceptsMissingResults() bool {
 		return x.AcceptsMissingResults
 	}
 	return false
+}
+
+func (x *ReadShardRequest) GetLostShards() []*Shard {
+	if x != nil {
+		return x.LostShards
+	}
+	return nil
 }
 
 type ReadShardResponse struct {
@@ -2611,13 +2621,15 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\"6\n" +
 	"\x15RetainCaptureResponse\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x9a\x01\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\xce\x01\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
 	"capture_id\x18\x02 \x01(\x04R\tcaptureId\x12\x19\n" +
 	"\bshard_id\x18\x03 \x01(\x04R\ashardId\x126\n" +
-	"\x17accepts_missing_results\x18\x04 \x01(\bR\x15acceptsMissingResults\"\xaf\x02\n" +
+	"\x17accepts_missing_results\x18\x04 \x01(\bR\x15acceptsMissingResults\x122\n" +
+	"\vlost_shards\x18P \x03(\v2\x11.splitkv.v1.ShardR\n" +
+	"lostShards\"\xaf\x02\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
@@ -2740,54 +2752,55 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	21, // 18: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
 	40, // 19: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
 	39, // 20: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	43, // 21: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	44, // 22: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	45, // 23: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	4,  // 24: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 25: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 26: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	10, // 27: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	12, // 28: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	14, // 29: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	46, // 30: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	16, // 31: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	18, // 32: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	22, // 33: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	20, // 34: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	47, // 35: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	24, // 36: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	25, // 37: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	26, // 38: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	28, // 39: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	30, // 40: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	36, // 41: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	32, // 42: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	34, // 43: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 44: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 45: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 46: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 47: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 48: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 49: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	48, // 50: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 51: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 52: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	23, // 53: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	17, // 54: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	17, // 55: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	39, // 56: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	39, // 57: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	27, // 58: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	29, // 59: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	31, // 60: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	37, // 61: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	33, // 62: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	35, // 63: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	44, // [44:64] is the sub-list for method output_type
-	24, // [24:44] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	43, // 21: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
+	43, // 22: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	44, // 23: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	45, // 24: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	4,  // 25: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 26: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 27: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	10, // 28: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	12, // 29: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	14, // 30: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	46, // 31: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	16, // 32: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	18, // 33: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	22, // 34: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	20, // 35: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	47, // 36: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	24, // 37: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	25, // 38: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	26, // 39: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	28, // 40: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	30, // 41: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	36, // 42: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	32, // 43: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	34, // 44: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 45: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 46: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 47: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	11, // 48: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	13, // 49: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	15, // 50: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	48, // 51: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	17, // 52: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 53: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	23, // 54: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	17, // 55: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	17, // 56: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	39, // 57: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	39, // 58: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	27, // 59: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	29, // 60: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	31, // 61: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	37, // 62: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	33, // 63: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	35, // 64: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	45, // [45:65] is the sub-list for method output_type
+	25, // [25:45] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }

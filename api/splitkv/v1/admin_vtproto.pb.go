@@ -808,6 +808,13 @@ func (m *ReadShardRequest) CloneVT() *ReadShardRequest {
 		copy(tmpBytes, rhs)
 		r.Start = tmpBytes
 	}
+	if rhs := m.LostShards; rhs != nil {
+		tmpContainer := make([]*Shard, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostShards = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1935,6 +1942,23 @@ func (this *ReadShardRequest) EqualVT(that *ReadShardRequest) bool {
 	}
 	if this.AcceptsMissingResults != that.AcceptsMissingResults {
 		return false
+	}
+	if len(this.LostShards) != len(that.LostShards) {
+		return false
+	}
+	for i, vx := range this.LostShards {
+		vy := that.LostShards[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Shard{}
+			}
+			if q == nil {
+				q = &Shard{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4010,6 +4034,20 @@ func (m *ReadShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostShards) > 0 {
+		for iNdEx := len(m.LostShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.AcceptsMissingResults {
 		i--
 		if m.AcceptsMissingResults {
@@ -4897,6 +4935,12 @@ func (m *ReadShardRequest) SizeVT() (n int) {
 	}
 	if m.AcceptsMissingResults {
 		n += 2
+	}
+	if len(m.LostShards) > 0 {
+		for _, e := range m.LostShards {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9493,6 +9537,40 @@ func (m *ReadShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsMissingResults = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostShards = append(m.LostShards, &Shard{})
+			if err := m.LostShards[len(m.LostShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14325,6 +14403,40 @@ func (m *ReadShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsMissingResults = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostShards = append(m.LostShards, &Shard{})
+			if err := m.LostShards[len(m.LostShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

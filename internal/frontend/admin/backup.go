@@ -72,7 +72,7 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 	if err != nil {
 		return err
 	}
-	if request.CaptureId == 0 && reader.Reader.Locks.HasLocks() {
+	if request.CaptureId == 0 && reader.HasIntentWithHomeOutside(request.LostShards) {
 		reader.Close()
 		return status.Errorf(codes.Unavailable, "read shard %d: it has unfinished transactions, which only a backup of all shards at once can include", reader.Shard.Id)
 	}

@@ -30,6 +30,16 @@ type ShardReader struct {
 	locked map[string]record
 }
 
+// HasIntentWithHomeOutside reports whether the snapshot has an intent that none of shards decides.
+func (s *ShardReader) HasIntentWithHomeOutside(shards []*pb.Shard) bool {
+	for intent := range s.Reader.Locks.Intents {
+		if !slices.ContainsFunc(shards, func(shard *pb.Shard) bool { return shard.Range().Contains(intent.Attempt.Home) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // CommitIntents makes Scan include the writes of the attempts in commitVersions, as their releases
 // would. A record under another lock stays as its prepare saw it, because its expiry waits for the release.
 func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (err error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,6 +20,9 @@ import (
 // parallelProbeCount lost shards are probed at once, since each lost node takes a dial timeout.
 const parallelProbeCount = 32
 
+// unknownClusterID stands for the cluster of a backup that 7502f6a or an earlier release wrote.
+const unknownClusterID = "unknown"
+
 // FilledSource is a cluster whose lost shards are read from an earlier backup. Each key comes
 // from exactly one of the two, so a record that a surviving shard has deleted stays absent.
 // It serves only per-shard backups.
@@ -30,11 +34,19 @@ type FilledSource struct {
 	earlier *Verified
 }
 
-// FillLostShards returns cluster with the ranges of shardIDs taken from the backup in directory. It fails if one of them serves.
-func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, directory string) (*FilledSource, error) {
+// FillLostShards returns cluster with the ranges of shardIDs taken from the backup in directory. It fails if one of them
+// serves, or if the backup names another cluster than backupClusterID, which defaults to cluster's own.
+func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, directory, backupClusterID string) (*FilledSource, error) {
 	manifest, err := readManifest(directory)
+	if err == nil && backupClusterID == "" {
+		backupClusterID, err = cluster.GetClusterID(ctx)
+	}
 	if err != nil {
 		return nil, err
+	}
+	if actualID := cmp.Or(manifest.ClusterID, unknownClusterID); actualID != backupClusterID {
+		return nil, status.Errorf(codes.FailedPrecondition, "the cluster of the backup in %s is %s, expected %s; "+
+			"if it does hold this cluster's earlier records, add --fill-cluster-id %[2]s", directory, actualID, backupClusterID)
 	}
 	routes, err := cluster.ListRoutes(ctx, keys.Range{})
 	if err != nil {
@@ -59,8 +71,10 @@ func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, dire
 
 // checkShardIsLost keeps a mistyped ID from rolling back a range whose data still exists.
 func checkShardIsLost(ctx context.Context, cluster Source, route *pb.Route) error {
+	// An unbounded range holds every home, so no lock makes a shard that serves look unavailable.
+	request := &pb.ReadShardRequest{Start: route.Shard.Start, LostShards: []*pb.Shard{{}}}
 	for _, node := range listReplicaNodes([]*pb.Route{route}) {
-		err := cluster.ReadShard(ctx, node, &pb.ReadShardRequest{Start: route.Shard.Start}, func(*pb.ReadShardResponse) error {
+		err := cluster.ReadShard(ctx, node, request, func(*pb.ReadShardResponse) error {
 			return status.Errorf(codes.FailedPrecondition, "shard %d is not lost: node %d serves its keys", route.Shard.Id, node)
 		})
 		if !adminclient.IsTransient(err) {
@@ -77,6 +91,10 @@ func (s *FilledSource) GetFillTime() time.Time { return s.earlier.Manifest.Start
 func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
 	index := slices.IndexFunc(s.LostRoutes, func(route *pb.Route) bool { return route.Shard.Range().Contains(request.Start) })
 	if index < 0 {
+		request = request.CloneVT()
+		for _, route := range s.LostRoutes {
+			request.LostShards = append(request.LostShards, route.Shard)
+		}
 		return s.Source.ReadShard(ctx, node, request, visit)
 	}
 	header := &pb.ReadShardResponse{Shard: s.LostRoutes[index].Shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}

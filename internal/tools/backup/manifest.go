@@ -32,6 +32,8 @@ var ErrCorrupt = errors.New("backup is corrupt")
 type Manifest struct {
 	FormatVersion int       `json:"format_version"`
 	StartedAt     time.Time `json:"started_at"`
+	// ClusterID is absent through 7502f6a. The digest omits it, so that release still verifies the manifest.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// IsConsistent means that the pieces' states existed together.
 	IsConsistent bool `json:"consistent,omitempty"`
 	// HasCheckedResults marks a per-shard backup whose format version tells whether idempotency results are missing.
@@ -39,7 +41,7 @@ type Manifest struct {
 	HasCheckedResults bool `json:"results_checked,omitempty"`
 	// Pieces tile the key space, in order.
 	Pieces []Piece `json:"pieces"`
-	// SHA256 is the digest of the manifest's compact JSON with this field empty, and without HasCheckedResults.
+	// SHA256 is the digest of the manifest's compact JSON with this field empty, and without ClusterID and HasCheckedResults.
 	SHA256 string `json:"sha256"`
 }
 
@@ -68,7 +70,7 @@ func (m Manifest) HasAllIdempotencyResults() bool {
 func (p *Piece) getRange() keys.Range { return keys.Range{Start: p.Start, End: p.End} }
 
 func (m Manifest) computeDigest() string {
-	m.SHA256, m.HasCheckedResults = "", false
+	m.SHA256, m.ClusterID, m.HasCheckedResults = "", "", false
 	encoded, _ := json.Marshal(m) // Fails only on a year past 9999, and then the digest differs.
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:])

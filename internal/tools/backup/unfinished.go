@@ -179,7 +179,7 @@ func (b *unfinishedBackup) finish() (*Manifest, error) {
 	b.sortPieces()
 	manifest := &Manifest{
 		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
-		HasCheckedResults: b.header.HasCheckedResults && b.header.Capture == nil,
+		ClusterID: b.header.ClusterID, HasCheckedResults: b.header.HasCheckedResults && b.header.Capture == nil,
 	}
 	for index := range manifest.Pieces {
 		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults {

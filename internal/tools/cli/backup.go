@@ -26,7 +26,7 @@ func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	var createOptions backup.CreateOptions
 	var lostShards []string
-	var fillDirectory string
+	var fillDirectory, fillClusterID string
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Back up a running cluster",
@@ -38,7 +38,7 @@ split or move meanwhile. It needs the admin role.`,
 			createOptions.Notify = newProgressPrinter(command).printNotice
 			var source backup.Source = &backup.ClusterSource{Admin: admin}
 			if command.Flags().Changed("lost-shards") {
-				filled, err := fillLostShards(command, source, lostShards, fillDirectory)
+				filled, err := fillLostShards(command, source, lostShards, fillDirectory, fillClusterID)
 				if err != nil {
 					return classifyTransferError(err)
 				}
@@ -62,11 +62,12 @@ split or move meanwhile. It needs the admin role.`,
 		"pause no writes, and read shards at different moments; the backup may hold a write without an earlier one")
 	command.Flags().StringSliceVar(&lostShards, "lost-shards", nil, "IDs of shards that have lost their majority for good; implies --per-shard")
 	command.Flags().StringVar(&fillDirectory, "fill-from", "", "an earlier backup, which supplies the keys of --lost-shards")
+	command.Flags().StringVar(&fillClusterID, "fill-cluster-id", "", "the cluster of the --fill-from backup, if this one was restored from it")
 	command.MarkFlagsRequiredTogether("lost-shards", "fill-from")
 	return command
 }
 
-func fillLostShards(command *cobra.Command, cluster backup.Source, lostShards []string, directory string) (backup.Source, error) {
+func fillLostShards(command *cobra.Command, cluster backup.Source, lostShards []string, directory, backupClusterID string) (backup.Source, error) {
 	if len(lostShards) == 0 || directory == "" {
 		return nil, newUsageError("--lost-shards and --fill-from must not be empty")
 	}
@@ -78,7 +79,7 @@ func fillLostShards(command *cobra.Command, cluster backup.Source, lostShards []
 		}
 		shardIDs = append(shardIDs, id)
 	}
-	source, err := backup.FillLostShards(command.Context(), cluster, shardIDs, directory)
+	source, err := backup.FillLostShards(command.Context(), cluster, shardIDs, directory, backupClusterID)
 	if err != nil {
 		return nil, err
 	}
