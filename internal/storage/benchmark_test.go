@@ -217,7 +217,7 @@ func BenchmarkGet(b *testing.B) {
 	writeRows(b, store, workload, writtenRowCount)
 	loadStart := time.Now()
 	storagetest.WaitForCallback(func(done func()) { require.NoError(b, store.LoadTableIndex(done)) })
-	b.Logf("loaded %d MiB of table index in %s", engine.Stats().TableIndexBytes>>20, time.Since(loadStart))
+	b.Logf("loaded %d MiB of table index in %s", engine.Stats().TableIndex.ByteCount>>20, time.Since(loadStart))
 	run("store", workload, func(b *testing.B, drawKey func() []byte) {
 		snapshot, err := store.Snapshot()
 		for index := 0; index < 32 && err == nil; index++ {

@@ -34,7 +34,7 @@ type Options struct {
 	BlockCacheBytes int64
 	RowCacheBytes   int64
 	// TableIndexBytes bounds the filters and block indexes held in memory.
-	// Reads of the tables that do not fit are several times slower.
+	// A lookup reads the pages that do not fit from the files.
 	TableIndexBytes int64
 	// MemoryBytes bounds all the node's memory tables.
 	MemoryBytes int64
@@ -139,6 +139,9 @@ func (e *Engine) ScheduleCompactions(diskFreeBytes int64) {
 // GetMemoryTableBytes returns the size of all the memory tables that await a flush.
 func (e *Engine) GetMemoryTableBytes() int64 { return e.memory.GetUsedBytes() }
 
+// IsTableIndexShort reports whether many recent lookups have read filters or block indexes that do not fit in memory.
+func (e *Engine) IsTableIndexShort() bool { return e.shared.TableLoader.GetStats().IsShort }
+
 // EngineStats holds gauges and cumulative counters for all of a node's stores.
 type EngineStats struct {
 	MemoryTableBytes       int64
@@ -148,7 +151,7 @@ type EngineStats struct {
 	BlockCacheBytes        int64
 	BlockCacheHitCount     uint64
 	BlockCacheMissCount    uint64
-	TableIndexBytes        int64
+	TableIndex             tableindex.Stats
 	PebbleGetCount         uint64 // reads that the table index declined
 	FlushedBytes           uint64
 	CompactedBytes         uint64
@@ -166,7 +169,7 @@ func (e *Engine) Stats() EngineStats {
 		BlockCacheBytes:        blocks.Size,
 		BlockCacheHitCount:     uint64(blocks.Hits),
 		BlockCacheMissCount:    uint64(blocks.Misses),
-		TableIndexBytes:        e.shared.TableLoader.ByteCount(),
+		TableIndex:             e.shared.TableLoader.GetStats(),
 		PebbleGetCount:         e.shared.PebbleGetCount.Load(),
 		FlushedBytes:           e.flushedBytes.Load(),
 		CompactedBytes:         e.shared.CompactedBytes.Load(),

@@ -52,11 +52,10 @@ func (s *Snapshot) Prefetch(storeKeys [][]byte) {
 	if isCold := engine.options.IsPageCacheCold; len(storeKeys) < 2 || isCold == nil || !isCold() || s.files.GetIndex() == nil {
 		return
 	}
-	for _, key := range storeKeys {
-		if _, found := memtable.Get(s.views, key); !found && !engine.rowCache.MayContain(s.namespace, key) {
-			s.files.GetIndex().StartRead(key)
-		}
-	}
+	s.files.GetIndex().StartReads(slices.DeleteFunc(slices.Clone(storeKeys), func(key []byte) bool {
+		_, found := memtable.Get(s.views, key)
+		return found || engine.rowCache.MayContain(s.namespace, key)
+	}))
 }
 
 // Get returns the value of storeKey, or nil if there is none. The value is

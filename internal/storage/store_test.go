@@ -79,7 +79,7 @@ func (f *fixture) close() {
 	f.WaitForCallback(f.t, f.store.Close)
 	f.Scheduler.RunFor(time.Second)
 	require.Zero(f.t, f.Engine.Stats().MemoryTableBytes)
-	require.Zero(f.t, f.Engine.Stats().TableIndexBytes)
+	require.Zero(f.t, f.Engine.Stats().TableIndex.ByteCount)
 	f.Engine.Close()
 }
 
@@ -379,9 +379,9 @@ func TestLargeStoreLoadsItsTablesWithoutReads(t *testing.T) {
 		require.NoError(t, err)
 		store.SetHooks(storage.Hooks{})
 		node.Scheduler.RunFor(time.Second)
-		require.Equal(t, isLarge, node.Engine.Stats().TableIndexBytes > 0)
+		require.Equal(t, isLarge, node.Engine.Stats().TableIndex.ByteCount > 0)
 		node.WaitForCallback(t, store.Close)
-		require.Zero(t, node.Engine.Stats().TableIndexBytes)
+		require.Zero(t, node.Engine.Stats().TableIndex.ByteCount)
 		node.Engine.Close()
 	}
 }
@@ -392,7 +392,7 @@ func TestLinkCutSharesTheLoadedTables(t *testing.T) {
 	f.flush()
 	f.WaitForCallback(t, func(done func()) { require.NoError(t, f.store.LoadTableIndex(done)) })
 	before := f.Engine.Stats()
-	require.Positive(t, before.TableIndexBytes)
+	require.Positive(t, before.TableIndex.ByteCount)
 
 	parent := f.store
 	f.WaitForCallback(t, func(done func()) {
@@ -406,7 +406,7 @@ func TestLinkCutSharesTheLoadedTables(t *testing.T) {
 	f.WaitForCallback(t, parent.Close)
 	f.requireRows()
 	require.Equal(t, before.PebbleGetCount, f.Engine.Stats().PebbleGetCount)
-	require.Equal(t, before.TableIndexBytes, f.Engine.Stats().TableIndexBytes)
+	require.Equal(t, before.TableIndex.ByteCount, f.Engine.Stats().TableIndex.ByteCount)
 	f.close()
 }
 

@@ -37,7 +37,7 @@ func NewPebbleOptions() *pebble.Options {
 		options.TargetFileSizes[level] = 32 << 20
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
-			IndexBlockSize: 256 << 10,
+			IndexBlockSize: 4 << 10, // a compressed one can only be read whole
 			FilterPolicy:   tableindex.FilterPolicy{},
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}

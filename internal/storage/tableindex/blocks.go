@@ -48,14 +48,10 @@ type blockIndexBuilder struct {
 	index         blockIndex
 	blockCount    int
 	lastSeparator []byte
-	endOffset     uint64
 }
 
 // add takes the block that follows the previous one in the file.
-func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) error {
-	if handle.Offset != b.endOffset {
-		return errUnsupported
-	}
+func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) {
 	x, sharedCount := &b.index, 0
 	if b.blockCount%groupBlockCount == 0 {
 		x.groups = append(x.groups, blockGroup{entryOffset: uint32(len(x.entries)), fileOffset: uint32(handle.Offset)})
@@ -67,15 +63,13 @@ func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) error {
 	x.entries = append(binary.AppendUvarint(x.entries, handle.Length), separator[sharedCount:]...)
 	b.lastSeparator = append(b.lastSeparator[:0], separator...)
 	b.blockCount++
-	b.endOffset += handle.Length + block.TrailerLen
-	return nil
 }
 
 func (b *blockIndexBuilder) finish() blockIndex {
 	x := b.index
 	x.entries = bytes.Clone(x.entries) // without spare capacity
 	first := x.getFirstSeparator(x.groups[0])
-	x.prefix = bytes.Clone(first[:countSharedBytes(first, x.getFirstSeparator(x.groups[len(x.groups)-1]))])
+	x.prefix = first[:countSharedBytes(first, x.getFirstSeparator(x.groups[len(x.groups)-1]))]
 	for index, group := range x.groups {
 		x.groups[index].digits = readDigits(x.getFirstSeparator(group)[len(x.prefix):])
 	}
@@ -100,19 +94,19 @@ func (x *blockIndex) getFirstSeparator(group blockGroup) []byte {
 	return separator
 }
 
-// findGroup returns the last group whose first separator is below key, or else the first.
-func (x *blockIndex) findGroup(key []byte) blockGroup {
+// findGroup returns the index of the last group whose first separator is below key, or else 0.
+func (x *blockIndex) findGroup(key []byte) (index int) {
+	prefetch.Value(&x.groups[len(x.groups)/2])
 	suffix, hasPrefix := bytes.CutPrefix(key, x.prefix)
 	switch {
 	case hasPrefix:
 	case bytes.Compare(key, x.prefix) < 0:
-		return x.groups[0]
+		return 0
 	default:
-		return x.groups[len(x.groups)-1]
+		return len(x.groups) - 1
 	}
 	d := readDigits(suffix)
-	groups := x.groups
-	for len(groups) > 1 {
+	for groups := x.groups; len(groups) > 1; {
 		middle := len(groups) / 2
 		prefetch.Value(&groups[middle/2])
 		prefetch.Value(&groups[middle+middle/2])
@@ -120,25 +114,26 @@ func (x *blockIndex) findGroup(key []byte) blockGroup {
 		if order > 0 || order == 0 && bytes.Compare(x.getFirstSeparator(groups[middle]), key) >= 0 {
 			groups = groups[:middle]
 		} else {
-			groups = groups[middle:]
+			groups, index = groups[middle:], index+middle
 		}
 	}
-	return groups[0]
+	return index
 }
 
-// seek returns the position of the first block that can hold key or a later key.
-func (x *blockIndex) seek(key []byte) blockPosition {
-	group := x.findGroup(key)
-	position := blockPosition{entries: x.entries[group.entryOffset:], fileOffset: uint64(group.fileOffset)}
+// seek returns the position and the number of the first block that can hold key or a later key.
+func (x *blockIndex) seek(key []byte) (position blockPosition, blockNumber int) {
+	groupIndex := x.findGroup(key)
+	group, blockNumber := x.groups[groupIndex], groupIndex*groupBlockCount
+	position = blockPosition{entries: x.entries[group.entryOffset:], fileOffset: uint64(group.fileOffset)}
 	prefetch.Bytes(position.entries[:min(len(position.entries), typicalGroupBytes)])
 	separator := make([]byte, 0, 128)
-	for next := position; !next.isAtEnd(); position = next {
+	for next := position; !next.isAtEnd(); position, blockNumber = next, blockNumber+1 {
 		sharedCount, rest, _ := next.takeBlock()
 		if separator = append(separator[:sharedCount], rest...); bytes.Compare(separator, key) >= 0 {
 			break
 		}
 	}
-	return position
+	return position, blockNumber
 }
 
 // blockPosition is the start of a block, or the end of the last.

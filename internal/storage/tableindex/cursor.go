@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"math/bits"
 	"slices"
 	"sync"
@@ -18,20 +19,29 @@ const maxReadAheadBytes = 256 << 10
 
 // blockReader reads a table's blocks into one reused buffer.
 type blockReader struct {
-	table        *loadedTable
+	file         io.ReaderAt
 	buffer       []byte
 	bufferOffset uint64 // in the file
 	decompressed []byte
-	iterator     rowblk.Iter
+}
+
+func readFull(file io.ReaderAt, buffer []byte, offset uint64) error {
+	if count, err := file.ReadAt(buffer, int64(offset)); count < len(buffer) {
+		return err
+	}
+	return nil
+}
+
+func (r *blockReader) fillBuffer(offset, byteCount uint64) error {
+	r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], int(byteCount))[:byteCount], offset
+	return readFull(r.file, r.buffer, offset)
 }
 
 // readBlock also buffers the next readAheadBytes, unless it has the block already.
 func (r *blockReader) readBlock(handle block.Handle, readAheadBytes uint64) ([]byte, error) {
 	size := handle.Length + block.TrailerLen
 	if handle.Offset < r.bufferOffset || handle.Offset+size > r.bufferOffset+uint64(len(r.buffer)) {
-		r.buffer = slices.Grow(r.buffer[:0], int(size+readAheadBytes))[:size+readAheadBytes]
-		r.bufferOffset = handle.Offset
-		if err := r.table.readAt(r.buffer, handle.Offset); err != nil {
+		if err := r.fillBuffer(handle.Offset, size+readAheadBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -52,34 +62,39 @@ func (r *blockReader) readBlock(handle block.Handle, readAheadBytes uint64) ([]b
 	return r.decompressed, block.DecompressInto(compression, data, r.decompressed)
 }
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+// isCompressed describes the block that readBlock has just returned.
+func (r *blockReader) isCompressed(handle block.Handle) bool {
+	return block.CompressionIndicator(r.buffer[handle.Offset+handle.Length-r.bufferOffset]) != block.NoCompressionIndicator
+}
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	errChecksum     = errors.New("crc32c checksum mismatch")
+)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
 // ValidateChecksum checks data, a block with its trailer. After a mismatch,
 // block.ValidateChecksum would compute up to 327,680 more checksums, to name a flipped bit.
 func ValidateChecksum(data []byte) error {
 	const maskRotation, maskDelta = 17, 0xa282ead8 // of the table format
 	end := len(data) - crc32.Size
-	if bits.RotateLeft32(crc32.Checksum(data[:end], castagnoliTable), maskRotation)+maskDelta != binary.LittleEndian.Uint32(data[end:]) {
-		return errors.New("crc32c checksum mismatch")
+	if bits.RotateLeft32(computeChecksum(data[:end]), maskRotation)+maskDelta != binary.LittleEndian.Uint32(data[end:]) {
+		return errChecksum
 	}
 	return nil
-}
-
-func (r *blockReader) openBlock(handle block.Handle, readAheadBytes uint64) error {
-	data, err := r.readBlock(handle, readAheadBytes)
-	if err != nil {
-		return err
-	}
-	comparer := pebble.DefaultComparer
-	return r.iterator.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
 }
 
 // tableCursor iterates over a table's rows. The rows of a key are ordered from
 // newest to oldest.
 type tableCursor struct {
 	blockReader
-	nextBlock   blockPosition
-	startOffset uint64 // of the first block read
+	iterator rowblk.Iter
+	source   tableReader
+	// pageReader holds the last page that was not cached.
+	pageReader  blockReader
+	handles     handleIterator
+	passedBytes uint64 // of the blocks read
 	rank        int    // lower in a newer table
 
 	key, storedValue []byte // key is nil after the last row
@@ -88,24 +103,47 @@ type tableCursor struct {
 
 var cursorPool = sync.Pool{New: func() any { return new(tableCursor) }}
 
+// newCursor requires that t is loaded.
+func (x *Index) newCursor(t *table) *tableCursor {
+	c := cursorPool.Get().(*tableCursor)
+	c.source = tableReader{t, x.directory}
+	c.file, c.pageReader.file = &c.source, &c.source
+	c.handles = handleIterator{index: &t.loaded.Load().blocks, cache: &x.loader.pages, reader: &c.pageReader}
+	return c
+}
+
 func (c *tableCursor) release() {
-	c.table, c.buffer, c.nextBlock = nil, c.buffer[:0], blockPosition{}
+	c.file, c.buffer, c.pageReader.buffer = nil, c.buffer[:0], c.pageReader.buffer[:0]
+	c.source, c.handles, c.passedBytes = tableReader{}, handleIterator{}, 0
 	cursorPool.Put(c)
 }
 
-// seek moves a new cursor to the first row of table at or after key.
-func (c *tableCursor) seek(table *loadedTable, key []byte) error {
-	c.table, c.nextBlock = table, table.blocks.seek(key)
-	c.startOffset = c.nextBlock.fileOffset
+func (c *tableCursor) openBlock(handle block.Handle, readAheadBytes uint64) error {
+	data, err := c.readBlock(handle, readAheadBytes)
+	if err != nil {
+		return err
+	}
+	comparer := pebble.DefaultComparer
+	return c.iterator.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
+}
+
+// seek moves a new cursor to the first row at or after key.
+func (c *tableCursor) seek(key []byte) error {
+	if err := c.handles.seek(key); err != nil {
+		return err
+	}
 	return c.seekInNextBlocks(key)
 }
 
 func (c *tableCursor) seekInNextBlocks(key []byte) error {
-	for c.key = nil; !c.nextBlock.isAtEnd(); {
+	for c.key = nil; !c.handles.isAtEnd(); {
+		handle, err := c.handles.takeHandle()
+		if err != nil {
+			return err
+		}
 		// Reading ahead by half of what was read wastes little on a short scan.
-		passedBytes := c.nextBlock.fileOffset - c.startOffset
-		_, _, handle := c.nextBlock.takeBlock()
-		readAheadBytes := min(passedBytes/2&^4095, maxReadAheadBytes, c.table.dataEnd-c.nextBlock.fileOffset)
+		readAheadBytes := min(c.passedBytes/2&^4095, maxReadAheadBytes, c.handles.index.dataEnd-getEndOffset(handle))
+		c.passedBytes += handle.Length + block.TrailerLen
 		if err := c.openBlock(handle, readAheadBytes); err != nil {
 			return err
 		}
@@ -115,6 +153,10 @@ func (c *tableCursor) seekInNextBlocks(key []byte) error {
 		}
 	}
 	return nil
+}
+
+func getEndOffset(handle block.Handle) uint64 {
+	return handle.Offset + handle.Length + block.TrailerLen
 }
 
 func (c *tableCursor) nextRow() error {

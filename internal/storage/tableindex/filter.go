@@ -64,8 +64,12 @@ func newProbe(hash uint64) (p probe) {
 	return p
 }
 
+func (p *probe) getLineOffset(filterBytes int) int {
+	return int(p.lineFraction * uint64(filterBytes/lineBytes) >> 32 * lineBytes)
+}
+
 func (p *probe) selectLine(filter []byte) *[lineBytes]byte {
-	return (*[lineBytes]byte)(filter[p.lineFraction*uint64(len(filter)/lineBytes)>>32*lineBytes:])
+	return (*[lineBytes]byte)(filter[p.getLineOffset(len(filter)):])
 }
 
 func (p *probe) findMissingBits(line *[lineBytes]byte) (missing uint64) {

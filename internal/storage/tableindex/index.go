@@ -2,12 +2,13 @@
 //
 // Every conditional write reads its key first. Pebble opens an iterator on one
 // table of each level for a read, and takes locks and reference counts in two
-// shared caches for each. An Index instead keeps each table's Bloom filter and
-// block index in memory, about 1% of the table's size. It proves a key absent
-// with one cache line per level, and reads a block with one system call.
+// shared caches for each. An Index instead caches the pages of each table's Bloom
+// filter and block index, 1% to 2% of the table's size. It proves a key absent with
+// one cache line per level, and reads a block with one system call. Each page that
+// is not cached costs one more read, of at most about 4 KiB.
 //
-// An Index is only a shortcut. If a table does not fit in memory, is damaged or
-// holds anything unexpected, it declines, and the caller asks Pebble.
+// An Index is only a shortcut. If a table is damaged or holds anything
+// unexpected, it declines, and the caller asks Pebble.
 // It supports databases that hold only sets and point deletions.
 package tableindex
 
@@ -114,21 +115,48 @@ func (x *Index) findInterval(key []byte) int {
 	return sort.Search(len(x.intervals)-1, func(index int) bool { return bytes.Compare(x.intervals[index+1].start, key) > 0 })
 }
 
-// Preload loads tables in the background while the loader's budget has room,
-// and calls done from the loader's task once it has tried them all.
+// Preload loads tables in the background while the loader's budget has room, and then calls done from
+// the loader's task. The other tables follow at the pace of background I/O, so that no request has to load one.
 func (x *Index) Preload(done func()) {
 	for _, t := range x.tables {
-		if t.loaded.Load() == nil {
+		if t.loaded.Load() == nil && x.loader.pages.hasRoom() {
 			x.Acquire()
 			x.loader.queue.Post(func() {
 				defer x.Release()
-				if x.loader.hasRoom() {
+				if x.loader.pages.hasRoom() {
 					t.load(x.directory)
 				}
 			})
 		}
 	}
-	x.loader.queue.Post(done)
+	x.loader.queue.Post(func() {
+		x.loadInBackground(x.tables)
+		done()
+	})
+}
+
+// loadInBackground holds no reference between two tables: that would keep deleted files open, and a later index continues the work.
+func (x *Index) loadInBackground(tables []*table) {
+	index := slices.IndexFunc(tables, func(t *table) bool { return t.loaded.Load() == nil && !t.isUnreadable.Load() })
+	if index < 0 {
+		return
+	}
+	x.loader.backgroundQueue.Post(func() {
+		if x.tryAcquire() {
+			defer x.Release()
+			tables[index].loadInBackground(x.directory)
+			x.loadInBackground(tables[index+1:])
+		}
+	})
+}
+
+func (x *Index) tryAcquire() bool {
+	for {
+		count := x.referenceCount.Load()
+		if count == 0 || x.referenceCount.CompareAndSwap(count, count+1) {
+			return count > 0
+		}
+	}
 }
 
 // Acquire adds a reference. The caller must hold one.

@@ -54,7 +54,8 @@ func TestIndexMatchesPebble(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		fs, scheduler := vfs.NewMem(), sim.NewScheduler(rapid.Uint64().Draw(t, "seed"))
-		db, loader, random := openDB(t, fs, 1<<10), NewLoader(fs, scheduler.NewProcess("node"), 1<<30, 1<<14), scheduler.Rand()
+		maxBytes, maxFileCount := rapid.Int64Range(1, 32<<10).Draw(t, "maxBytes"), rapid.IntRange(1, 30).Draw(t, "maxFileCount")
+		db, loader, random := openDB(t, fs, 1<<10), NewLoader(fs, scheduler.NewProcess("node"), maxBytes, maxFileCount), scheduler.Rand()
 		defer db.Close()
 		drawSpan := func(t *rapid.T) (start, end []byte) {
 			a, b := rapid.SampledFrom(allKeys).Draw(t, "start"), rapid.SampledFrom(allKeys).Draw(t, "end")
@@ -98,6 +99,7 @@ func TestIndexMatchesPebble(t *testing.T) {
 				start, end := drawSpan(t)
 				for _, key := range slices.Compact(slices.Sorted(slices.Values(allKeys))) {
 					var value []byte
+					index.StartReads([][]byte{[]byte(key)})
 					require.True(t, index.Get([]byte(key), func(found []byte) { value = slices.Clone(found) }), "declined %q", key)
 					expected, closer, err := db.Get([]byte(key))
 					require.Equal(t, expected, value, "%q", key)
@@ -119,11 +121,13 @@ func TestIndexMatchesPebble(t *testing.T) {
 				})
 				require.True(t, ok)
 				require.Equal(t, expectedRows[:min(limit, len(expectedRows))], rows)
+				require.LessOrEqual(t, loader.files.entries.Len(), maxFileCount)
 			},
 		})
 		scheduler.RunFor(time.Second)
 		index.Release()
-		require.Zero(t, loader.ByteCount())
+		require.Zero(t, loader.GetStats().ByteCount)
+		require.Zero(t, loader.GetStats().RequiredBytes)
 		for _, snapshot := range snapshots {
 			require.NoError(t, snapshot.Close())
 		}
@@ -145,57 +149,6 @@ func newFlushedIndex(t *testing.T, fs vfs.FS, loader *Loader, keyLists ...[]stri
 	index := loader.NewIndex("/db", levels, nil)
 	t.Cleanup(index.Release)
 	return index
-}
-
-func TestReadsEvictOnlyIdleTables(t *testing.T) {
-	fs, scheduler := vfs.NewMem(), sim.NewScheduler(1)
-	const maxBytes = 64 << 10
-	loader := NewLoader(fs, scheduler.NewProcess("node"), maxBytes, 1)
-	index := newFlushedIndex(t, fs, loader, []string{"a"}, []string{"b"})
-	isAnswered := func(key string) bool {
-		defer func() { require.EqualValues(t, maxBytes, loader.ByteCount()) }()
-		return index.Get([]byte(key), func(value []byte) { require.Equal(t, key, string(value)) })
-	}
-	index.Preload(func() {})
-	scheduler.RunFor(time.Second)
-	require.True(t, isAnswered("b"), "a preloaded table that was never read did not yield")
-	for range 20 {
-		require.False(t, isAnswered("a"), "a busy table was evicted")
-		require.True(t, isAnswered("b"))
-		scheduler.RunFor(time.Second)
-	}
-	for range 2 * minIdleDuration / time.Second {
-		isAnswered("a")
-		scheduler.RunFor(time.Second)
-	}
-	require.True(t, isAnswered("a"), "an idle table was not evicted")
-}
-
-func TestScanResumesAfterTheLastRowBeforeAnEviction(t *testing.T) {
-	var keys []string
-	for index := range 5000 {
-		keys = append(keys, fmt.Sprintf("key%04d", index))
-	}
-	for _, evictionIndex := range []int{0, 777, len(keys)} {
-		fs, scheduler := vfs.NewMem(), sim.NewScheduler(1)
-		loader := NewLoader(fs, scheduler.NewProcess("node"), 1<<30, 1<<14)
-		index, visitedCount := newFlushedIndex(t, fs, loader, keys), 0
-		resumeKey, ok := index.Scan([]byte("k"), []byte("l"), func(key, _ []byte) bool {
-			require.Equal(t, keys[visitedCount], string(key))
-			if visitedCount == evictionIndex {
-				loader.maxBytes = 1
-				index.tables[0].wasRead.Store(false)
-				require.True(t, loader.evictIdleTables())
-			}
-			visitedCount++
-			return true
-		})
-		if require.Equal(t, evictionIndex == len(keys), ok); ok {
-			require.Equal(t, len(keys), visitedCount)
-		} else {
-			require.Equal(t, keys[visitedCount-1]+"\x00", string(resumeKey))
-		}
-	}
 }
 
 func TestLongScanReadsNoFurtherThanTheLastBlock(t *testing.T) {
@@ -224,12 +177,14 @@ func TestBlockIndexFindsTheFirstSeparatorAtOrAfterAKey(t *testing.T) {
 		var builder blockIndexBuilder
 		for index, separator := range separators {
 			handle := block.Handle{Offset: uint64(index * blockBytes), Length: blockBytes - block.TrailerLen}
-			require.NoError(t, builder.add([]byte(separator), handle))
+			builder.add([]byte(separator), handle)
 		}
 		blocks := builder.finish()
 		for _, key := range append(rapid.SliceOf(drawKey).Draw(t, "keys"), separators...) {
 			expected, _ := slices.BinarySearch(separators, key)
-			require.EqualValues(t, expected*blockBytes, blocks.seek([]byte(key)).fileOffset, "%q", key)
+			position, blockNumber := blocks.seek([]byte(key))
+			require.Equal(t, expected, blockNumber, "%q", key)
+			require.EqualValues(t, expected*blockBytes, position.fileOffset, "%q", key)
 		}
 	})
 }

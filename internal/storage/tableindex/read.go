@@ -16,41 +16,66 @@ func (x *Index) Get(key []byte, visit func(value []byte)) (ok bool) {
 	p, tables := newProbe(xxhash.Sum64(key)), x.intervals[x.findInterval(key)].tables
 	for _, t := range tables {
 		if loaded := t.loaded.Load(); loaded != nil {
-			prefetch.Value(p.selectLine(loaded.filter))
+			_, line := loaded.filter.findLine(&p)
+			prefetch.Value(line)
 		}
 	}
+	var counts accessCounts
+	defer x.loader.pages.recordAccesses(&counts)
 	for _, t := range tables {
-		loaded := t.loadForRead(x.directory)
+		loaded := t.load(x.directory)
 		if loaded == nil {
 			return false
 		}
-		if p.findMissingBits(p.selectLine(loaded.filter)) == 0 {
-			if found, err := loaded.get(key, visit); found || err != nil {
-				return err == nil
-			}
+		mayContain, err := x.probeFilter(t, &p, &counts)
+		if err != nil {
+			return false
+		}
+		if !mayContain {
+			continue
+		}
+		found, err := x.getFromTable(t, key, visit, &counts)
+		if _, line := loaded.filter.findLine(&p); line == nil {
+			loaded.filter.recordResult(found)
+		}
+		if found || err != nil {
+			return err == nil
 		}
 	}
 	return true
 }
 
-// StartRead asks the kernel for the block that a Get of key probably needs, without waiting for it.
-func (x *Index) StartRead(key []byte) {
-	p := newProbe(xxhash.Sum64(key))
-	for _, t := range x.intervals[x.findInterval(key)].tables {
-		if loaded := t.loaded.Load(); loaded != nil && p.findMissingBits(p.selectLine(loaded.filter)) == 0 {
-			if position := loaded.blocks.seek(key); !position.isAtEnd() {
-				_, _, handle := position.takeBlock()
-				loaded.startRead(handle)
-			}
-			return
+// probeFilter requires that t is loaded.
+func (x *Index) probeFilter(t *table, p *probe, counts *accessCounts) (mayContain bool, err error) {
+	filter := &t.loaded.Load().filter
+	page, line := filter.findLine(p)
+	switch {
+	case line != nil:
+		counts.hitCount++
+		mayContain = p.findMissingBits(line) == 0
+	case filter.isKeyExpected():
+		return true, nil
+	default:
+		counts.missCount++
+		cursor := x.newCursor(t)
+		mayContain, err = filter.probeFile(p, &cursor.pageReader, &x.loader.pages)
+		cursor.release()
+		if !mayContain {
+			filter.recordResult(false)
 		}
 	}
+	if !mayContain { // only then has the page saved a read
+		page.recordUse()
+	}
+	return mayContain, err
 }
 
-func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err error) {
-	cursor := cursorPool.Get().(*tableCursor)
+func (x *Index) getFromTable(t *table, key []byte, visit func(value []byte), counts *accessCounts) (found bool, err error) {
+	cursor := x.newCursor(t)
 	defer cursor.release()
-	if err := cursor.seek(t, key); err != nil || !bytes.Equal(cursor.key, key) {
+	err = cursor.seek(key)
+	counts.add(cursor.handles.counts)
+	if err != nil || !bytes.Equal(cursor.key, key) {
 		return false, err
 	}
 	value, err := cursor.getValue()
@@ -65,6 +90,7 @@ func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err
 // ok is false, the caller must ask Pebble for the rows from resumeKey on.
 func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool)) (resumeKey []byte, ok bool) {
 	m := merger{index: x, cursors: make([]*tableCursor, 0, 32)}
+	defer x.loader.pages.recordAccesses(&m.counts)
 	for index, from := x.findInterval(start), start; bytes.Compare(from, end) < 0; index++ {
 		to := end
 		if index+1 < len(x.intervals) && bytes.Compare(x.intervals[index+1].start, end) < 0 {
@@ -89,6 +115,7 @@ type merger struct {
 	index   *Index
 	cursors []*tableCursor // in order of key, then of rank
 	lastKey []byte         // the last key that was visited or found deleted
+	counts  accessCounts
 }
 
 func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key, value []byte) bool) (more, ok bool) {
@@ -99,15 +126,15 @@ func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key
 		m.cursors = m.cursors[:0]
 	}()
 	for rank, t := range tables {
-		loaded := t.loadForRead(m.index.directory)
-		if loaded == nil {
+		if t.load(m.index.directory) == nil {
 			return false, false
 		}
-		cursor := cursorPool.Get().(*tableCursor)
+		cursor := m.index.newCursor(t)
 		cursor.rank, m.cursors = rank, slices.Insert(m.cursors, 0, cursor)
-		if cursor.seek(loaded, start) != nil {
+		if cursor.seek(start) != nil {
 			return false, false
 		}
+		m.counts.add(cursor.handles.counts)
 		m.reorderFirst(end)
 	}
 	for len(m.cursors) > 0 {

@@ -12,29 +12,31 @@ import (
 // the live bytes of the table in file. It skips deletions, and rows whose value is in another
 // block. The slices are valid only during the call. SampleRows takes over file.
 func SampleRows(file vfs.File, info pebble.SSTableInfo, positions []float64, visit func(key, value []byte)) error {
-	t, err := loadTable(file)
+	defer file.Close() // it was only read
+	t, err := readMetadata(file)
 	if err != nil {
 		return err
 	}
-	defer t.close()
+	start, end := info.Smallest.UserKey, getEndKey(info)
+	// Every page is in memory, so the iterators neither read nor fail.
+	next, last, endOffset := handleIterator{index: &t.blocks}, handleIterator{index: &t.blocks}, t.blocks.dataEnd
+	_, _ = next.seek(start), last.seek(end)
+	if !last.isAtEnd() {
+		handle, _ := last.takeHandle()
+		endOffset = getEndOffset(handle)
+	}
 	cursor := cursorPool.Get().(*tableCursor)
 	defer cursor.release()
-	cursor.table = t
-	start, end := info.Smallest.UserKey, getEndKey(info)
-	next, endOffset := t.blocks.seek(start), t.dataEnd
-	if last := t.blocks.seek(end); !last.isAtEnd() {
-		last.takeBlock()
-		endOffset = last.fileOffset
-	}
-	startOffset := next.fileOffset
+	cursor.file = file
+	startOffset := next.position.fileOffset
 	for len(positions) > 0 && !next.isAtEnd() {
-		_, _, handle := next.takeBlock()
+		handle, _ := next.takeHandle()
 		for ; len(positions) > 0; positions = positions[1:] {
 			offset := startOffset + uint64(positions[0]*float64(endOffset-startOffset))
-			if offset >= next.fileOffset {
+			if offset >= getEndOffset(handle) {
 				break
 			}
-			if err := cursor.seekToShare(handle, float64(offset-handle.Offset)/float64(next.fileOffset-handle.Offset)); err != nil {
+			if err := cursor.seekToShare(handle, float64(offset-handle.Offset)/float64(handle.Length+block.TrailerLen)); err != nil {
 				return err
 			}
 			if value, _ := cursor.getValue(); value != nil && bytes.Compare(start, cursor.key) <= 0 && bytes.Compare(cursor.key, end) < 0 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -31,7 +30,7 @@ func encodeSampleTable(t testing.TB, compression *sstable.CompressionProfile) []
 	return file.Data()
 }
 
-// A damaged table may fail to load or to read, but must neither change nor hide a row.
+// A table that is damaged before or after it is loaded may be declined, but must neither change nor hide a row.
 func FuzzLoadTable(f *testing.F) {
 	tables := map[bool][]byte{false: encodeSampleTable(f, sstable.NoCompression), true: encodeSampleTable(f, sstable.SnappyCompression)}
 	for _, isCompressed := range []bool{false, true} {
@@ -47,17 +46,17 @@ func FuzzLoadTable(f *testing.F) {
 		copy(data[len(data)-int(distanceFromEnd)%len(data):], damage)
 		data = data[:len(data)-int(truncatedBytes)%len(data)]
 		isIntact := bytes.Equal(data, tables[isCompressed])
-		loaded, err := loadTable(vfs.NewMemFile(data))
-		if err != nil {
-			require.False(t, isIntact, "%v", err)
-			return
-		}
-		defer loaded.close()
-		for index := range sampleRowCount {
-			key, expected := makeSampleRow(index)
-			require.True(t, FilterPolicy{}.MayContain(sstable.TableFilter, loaded.filter, key))
-			found, err := loaded.get(key, func(value []byte) { require.Equal(t, expected, value) })
-			require.True(t, found && err == nil || err != nil && !isIntact, "key %s: %v", key, err)
+		for _, loadedData := range [][]byte{data, tables[isCompressed]} {
+			files := newTableFiles(loadedData)
+			index := files.newIndex(t, 1, 1)
+			index.tables[0].load("/db")
+			files.tables[0] = data
+			for rowIndex := range sampleRowCount {
+				key, expected := makeSampleRow(rowIndex)
+				if value, ok := getValue(index, key); ok || isIntact {
+					require.Equal(t, expected, value)
+				}
+			}
 		}
 	})
 }
