@@ -790,7 +790,8 @@ type GetNodeResponse struct {
 	// The node has not reached the system shard's leader for several seconds.
 	CutOff bool `protobuf:"varint,20,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The TCP segments that all processes of the node's network namespace have sent. Linux only.
-	HostSentSegmentCount uint64 `protobuf:"varint,130,opt,name=host_sent_segment_count,json=hostSentSegmentCount,proto3" json:"host_sent_segment_count,omitempty"`
+	HostSentSegmentCount uint64            `protobuf:"varint,130,opt,name=host_sent_segment_count,json=hostSentSegmentCount,proto3" json:"host_sent_segment_count,omitempty"`
+	TableIndex           *TableIndexStatus `protobuf:"bytes,120,opt,name=table_index,json=tableIndex,proto3" json:"table_index,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -930,6 +931,77 @@ func (x *GetNodeResponse) GetHostSentSegmentCount() uint64 {
 	return 0
 }
 
+func (x *GetNodeResponse) GetTableIndex() *TableIndexStatus {
+	if x != nil {
+		return x.TableIndex
+	}
+	return nil
+}
+
+// The memory for the filters and block indexes of a node's table files.
+type TableIndexStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value of --table-index-size.
+	LimitBytes uint64 `protobuf:"varint,1,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	// What would hold all of them.
+	RequiredBytes uint64 `protobuf:"varint,2,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	// Many recent lookups had to read them from the files.
+	MemoryShort   bool `protobuf:"varint,3,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableIndexStatus) Reset() {
+	*x = TableIndexStatus{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableIndexStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableIndexStatus) ProtoMessage() {}
+
+func (x *TableIndexStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableIndexStatus.ProtoReflect.Descriptor instead.
+func (*TableIndexStatus) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TableIndexStatus) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *TableIndexStatus) GetRequiredBytes() uint64 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
+}
+
+func (x *TableIndexStatus) GetMemoryShort() bool {
+	if x != nil {
+		return x.MemoryShort
+	}
+	return false
+}
+
 type SetNodeStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -940,7 +1012,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1024,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1037,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint64 {
@@ -991,7 +1063,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1075,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1088,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetNodeStateResponse) GetStatus() *NodeStatus {
@@ -1035,7 +1107,7 @@ type SetAutomationRequest struct {
 
 func (x *SetAutomationRequest) Reset() {
 	*x = SetAutomationRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1119,7 @@ func (x *SetAutomationRequest) String() string {
 func (*SetAutomationRequest) ProtoMessage() {}
 
 func (x *SetAutomationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1132,7 @@ func (x *SetAutomationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAutomationRequest.ProtoReflect.Descriptor instead.
 func (*SetAutomationRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetAutomationRequest) GetFrozen() bool {
@@ -1078,7 +1150,7 @@ type SetAutomationResponse struct {
 
 func (x *SetAutomationResponse) Reset() {
 	*x = SetAutomationResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1162,7 @@ func (x *SetAutomationResponse) String() string {
 func (*SetAutomationResponse) ProtoMessage() {}
 
 func (x *SetAutomationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1175,7 @@ func (x *SetAutomationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAutomationResponse.ProtoReflect.Descriptor instead.
 func (*SetAutomationResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type ListShardsRequest struct {
@@ -1120,7 +1192,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1204,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1217,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListShardsRequest) GetShardId() uint64 {
@@ -1189,7 +1261,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1273,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1286,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -1240,7 +1312,7 @@ type GetSplitRequest struct {
 
 func (x *GetSplitRequest) Reset() {
 	*x = GetSplitRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1324,7 @@ func (x *GetSplitRequest) String() string {
 func (*GetSplitRequest) ProtoMessage() {}
 
 func (x *GetSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1337,7 @@ func (x *GetSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSplitRequest.ProtoReflect.Descriptor instead.
 func (*GetSplitRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetSplitRequest) GetSplitId() uint64 {
@@ -1289,7 +1361,7 @@ type GetSplitResponse struct {
 
 func (x *GetSplitResponse) Reset() {
 	*x = GetSplitResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1373,7 @@ func (x *GetSplitResponse) String() string {
 func (*GetSplitResponse) ProtoMessage() {}
 
 func (x *GetSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1386,7 @@ func (x *GetSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSplitResponse.ProtoReflect.Descriptor instead.
 func (*GetSplitResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetSplitResponse) GetSplit() *Split {
@@ -1353,7 +1425,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1437,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1450,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ListSplitsResponse struct {
@@ -1391,7 +1463,7 @@ type ListSplitsResponse struct {
 
 func (x *ListSplitsResponse) Reset() {
 	*x = ListSplitsResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1475,7 @@ func (x *ListSplitsResponse) String() string {
 func (*ListSplitsResponse) ProtoMessage() {}
 
 func (x *ListSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1488,7 @@ func (x *ListSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ListSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSplitsResponse) GetSplits() []*Split {
@@ -1435,7 +1507,7 @@ type AbortSplitRequest struct {
 
 func (x *AbortSplitRequest) Reset() {
 	*x = AbortSplitRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1519,7 @@ func (x *AbortSplitRequest) String() string {
 func (*AbortSplitRequest) ProtoMessage() {}
 
 func (x *AbortSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1532,7 @@ func (x *AbortSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortSplitRequest.ProtoReflect.Descriptor instead.
 func (*AbortSplitRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbortSplitRequest) GetSplitId() uint64 {
@@ -1489,7 +1561,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1573,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1586,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetId() uint64 {
@@ -1585,7 +1657,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1669,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1682,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListEventsRequest) GetShardId() uint64 {
@@ -1637,7 +1709,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1721,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1734,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1687,7 +1759,7 @@ type MoveShardRequest struct {
 
 func (x *MoveShardRequest) Reset() {
 	*x = MoveShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1771,7 @@ func (x *MoveShardRequest) String() string {
 func (*MoveShardRequest) ProtoMessage() {}
 
 func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1784,7 @@ func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveShardRequest.ProtoReflect.Descriptor instead.
 func (*MoveShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveShardRequest) GetShardId() uint64 {
@@ -1760,7 +1832,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1844,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1857,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeaderRequest) GetShardId() uint64 {
@@ -1811,7 +1883,7 @@ type VerifyShardRequest struct {
 
 func (x *VerifyShardRequest) Reset() {
 	*x = VerifyShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1895,7 @@ func (x *VerifyShardRequest) String() string {
 func (*VerifyShardRequest) ProtoMessage() {}
 
 func (x *VerifyShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1908,7 @@ func (x *VerifyShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyShardRequest.ProtoReflect.Descriptor instead.
 func (*VerifyShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyShardRequest) GetShardId() uint64 {
@@ -1855,7 +1927,7 @@ type VerifyShardResponse struct {
 
 func (x *VerifyShardResponse) Reset() {
 	*x = VerifyShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1939,7 @@ func (x *VerifyShardResponse) String() string {
 func (*VerifyShardResponse) ProtoMessage() {}
 
 func (x *VerifyShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1952,7 @@ func (x *VerifyShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyShardResponse.ProtoReflect.Descriptor instead.
 func (*VerifyShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyShardResponse) GetVerifications() []*Verification {
@@ -1900,7 +1972,7 @@ type ScatterRequest struct {
 
 func (x *ScatterRequest) Reset() {
 	*x = ScatterRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1984,7 @@ func (x *ScatterRequest) String() string {
 func (*ScatterRequest) ProtoMessage() {}
 
 func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1997,7 @@ func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterRequest.ProtoReflect.Descriptor instead.
 func (*ScatterRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScatterRequest) GetStart() []byte {
@@ -1952,7 +2024,7 @@ type ScatterResponse struct {
 
 func (x *ScatterResponse) Reset() {
 	*x = ScatterResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2036,7 @@ func (x *ScatterResponse) String() string {
 func (*ScatterResponse) ProtoMessage() {}
 
 func (x *ScatterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2049,7 @@ func (x *ScatterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterResponse.ProtoReflect.Descriptor instead.
 func (*ScatterResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScatterResponse) GetPendingCount() uint32 {
@@ -1995,7 +2067,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2079,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2092,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ConfirmDiskResponse struct {
@@ -2032,7 +2104,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2116,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2129,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConfirmDiskResponse) GetReplicaCount() uint32 {
@@ -2075,7 +2147,7 @@ type CaptureClusterRequest struct {
 
 func (x *CaptureClusterRequest) Reset() {
 	*x = CaptureClusterRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2159,7 @@ func (x *CaptureClusterRequest) String() string {
 func (*CaptureClusterRequest) ProtoMessage() {}
 
 func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2172,7 @@ func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureClusterRequest.ProtoReflect.Descriptor instead.
 func (*CaptureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type CaptureClusterResponse struct {
@@ -2118,7 +2190,7 @@ type CaptureClusterResponse struct {
 
 func (x *CaptureClusterResponse) Reset() {
 	*x = CaptureClusterResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2202,7 @@ func (x *CaptureClusterResponse) String() string {
 func (*CaptureClusterResponse) ProtoMessage() {}
 
 func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2215,7 @@ func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureClusterResponse.ProtoReflect.Descriptor instead.
 func (*CaptureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CaptureClusterResponse) GetCaptureId() uint64 {
@@ -2192,7 +2264,7 @@ type RetainCaptureRequest struct {
 
 func (x *RetainCaptureRequest) Reset() {
 	*x = RetainCaptureRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2276,7 @@ func (x *RetainCaptureRequest) String() string {
 func (*RetainCaptureRequest) ProtoMessage() {}
 
 func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2289,7 @@ func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCaptureRequest.ProtoReflect.Descriptor instead.
 func (*RetainCaptureRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetainCaptureRequest) GetCaptureId() uint64 {
@@ -2244,7 +2316,7 @@ type RetainCaptureResponse struct {
 
 func (x *RetainCaptureResponse) Reset() {
 	*x = RetainCaptureResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2328,7 @@ func (x *RetainCaptureResponse) String() string {
 func (*RetainCaptureResponse) ProtoMessage() {}
 
 func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2341,7 @@ func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCaptureResponse.ProtoReflect.Descriptor instead.
 func (*RetainCaptureResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetainCaptureResponse) GetByteCount() uint64 {
@@ -2296,7 +2368,7 @@ type ReadShardRequest struct {
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2380,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2393,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadShardRequest) GetStart() []byte {
@@ -2377,7 +2449,7 @@ type ReadShardResponse struct {
 
 func (x *ReadShardResponse) Reset() {
 	*x = ReadShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2461,7 @@ func (x *ReadShardResponse) String() string {
 func (*ReadShardResponse) ProtoMessage() {}
 
 func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2474,7 @@ func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardResponse.ProtoReflect.Descriptor instead.
 func (*ReadShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadShardResponse) GetShard() *Shard {
@@ -2521,7 +2593,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x89\x05\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xc8\x05\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -2540,7 +2612,14 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"process_id\x18\r \x01(\x03R\tprocessId\x12!\n" +
 	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12\x17\n" +
 	"\acut_off\x18\x14 \x01(\bR\x06cutOff\x126\n" +
-	"\x17host_sent_segment_count\x18\x82\x01 \x01(\x04R\x14hostSentSegmentCount\"\\\n" +
+	"\x17host_sent_segment_count\x18\x82\x01 \x01(\x04R\x14hostSentSegmentCount\x12=\n" +
+	"\vtable_index\x18x \x01(\v2\x1c.splitkv.v1.TableIndexStatusR\n" +
+	"tableIndex\"}\n" +
+	"\x10TableIndexStatus\x12\x1f\n" +
+	"\vlimit_bytes\x18\x01 \x01(\x04R\n" +
+	"limitBytes\x12%\n" +
+	"\x0erequired_bytes\x18\x02 \x01(\x04R\rrequiredBytes\x12!\n" +
+	"\fmemory_short\x18\x03 \x01(\bR\vmemoryShort\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"F\n" +
@@ -2678,7 +2757,7 @@ func file_api_splitkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(Node_State)(0),                // 0: splitkv.v1.Node.State
 	(*Node)(nil),                   // 1: splitkv.v1.Node
@@ -2690,117 +2769,119 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*GetClusterResponse)(nil),     // 7: splitkv.v1.GetClusterResponse
 	(*GetNodeRequest)(nil),         // 8: splitkv.v1.GetNodeRequest
 	(*GetNodeResponse)(nil),        // 9: splitkv.v1.GetNodeResponse
-	(*SetNodeStateRequest)(nil),    // 10: splitkv.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 11: splitkv.v1.SetNodeStateResponse
-	(*SetAutomationRequest)(nil),   // 12: splitkv.v1.SetAutomationRequest
-	(*SetAutomationResponse)(nil),  // 13: splitkv.v1.SetAutomationResponse
-	(*ListShardsRequest)(nil),      // 14: splitkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 15: splitkv.v1.ListShardsResponse
-	(*GetSplitRequest)(nil),        // 16: splitkv.v1.GetSplitRequest
-	(*GetSplitResponse)(nil),       // 17: splitkv.v1.GetSplitResponse
-	(*ListSplitsRequest)(nil),      // 18: splitkv.v1.ListSplitsRequest
-	(*ListSplitsResponse)(nil),     // 19: splitkv.v1.ListSplitsResponse
-	(*AbortSplitRequest)(nil),      // 20: splitkv.v1.AbortSplitRequest
-	(*Event)(nil),                  // 21: splitkv.v1.Event
-	(*ListEventsRequest)(nil),      // 22: splitkv.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 23: splitkv.v1.ListEventsResponse
-	(*MoveShardRequest)(nil),       // 24: splitkv.v1.MoveShardRequest
-	(*TransferLeaderRequest)(nil),  // 25: splitkv.v1.TransferLeaderRequest
-	(*VerifyShardRequest)(nil),     // 26: splitkv.v1.VerifyShardRequest
-	(*VerifyShardResponse)(nil),    // 27: splitkv.v1.VerifyShardResponse
-	(*ScatterRequest)(nil),         // 28: splitkv.v1.ScatterRequest
-	(*ScatterResponse)(nil),        // 29: splitkv.v1.ScatterResponse
-	(*ConfirmDiskRequest)(nil),     // 30: splitkv.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),    // 31: splitkv.v1.ConfirmDiskResponse
-	(*CaptureClusterRequest)(nil),  // 32: splitkv.v1.CaptureClusterRequest
-	(*CaptureClusterResponse)(nil), // 33: splitkv.v1.CaptureClusterResponse
-	(*RetainCaptureRequest)(nil),   // 34: splitkv.v1.RetainCaptureRequest
-	(*RetainCaptureResponse)(nil),  // 35: splitkv.v1.RetainCaptureResponse
-	(*ReadShardRequest)(nil),       // 36: splitkv.v1.ReadShardRequest
-	(*ReadShardResponse)(nil),      // 37: splitkv.v1.ReadShardResponse
-	(Resource)(0),                  // 38: splitkv.v1.Resource
-	(*ShardStatus)(nil),            // 39: splitkv.v1.ShardStatus
-	(*Verification)(nil),           // 40: splitkv.v1.Verification
-	(*Split)(nil),                  // 41: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 42: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 43: splitkv.v1.Shard
-	(*Record)(nil),                 // 44: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 45: splitkv.v1.IdempotencyResult
-	(*SplitShardRequest)(nil),      // 46: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 47: splitkv.v1.SetCopyRateRequest
-	(*SplitShardResponse)(nil),     // 48: splitkv.v1.SplitShardResponse
+	(*TableIndexStatus)(nil),       // 10: splitkv.v1.TableIndexStatus
+	(*SetNodeStateRequest)(nil),    // 11: splitkv.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 12: splitkv.v1.SetNodeStateResponse
+	(*SetAutomationRequest)(nil),   // 13: splitkv.v1.SetAutomationRequest
+	(*SetAutomationResponse)(nil),  // 14: splitkv.v1.SetAutomationResponse
+	(*ListShardsRequest)(nil),      // 15: splitkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 16: splitkv.v1.ListShardsResponse
+	(*GetSplitRequest)(nil),        // 17: splitkv.v1.GetSplitRequest
+	(*GetSplitResponse)(nil),       // 18: splitkv.v1.GetSplitResponse
+	(*ListSplitsRequest)(nil),      // 19: splitkv.v1.ListSplitsRequest
+	(*ListSplitsResponse)(nil),     // 20: splitkv.v1.ListSplitsResponse
+	(*AbortSplitRequest)(nil),      // 21: splitkv.v1.AbortSplitRequest
+	(*Event)(nil),                  // 22: splitkv.v1.Event
+	(*ListEventsRequest)(nil),      // 23: splitkv.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 24: splitkv.v1.ListEventsResponse
+	(*MoveShardRequest)(nil),       // 25: splitkv.v1.MoveShardRequest
+	(*TransferLeaderRequest)(nil),  // 26: splitkv.v1.TransferLeaderRequest
+	(*VerifyShardRequest)(nil),     // 27: splitkv.v1.VerifyShardRequest
+	(*VerifyShardResponse)(nil),    // 28: splitkv.v1.VerifyShardResponse
+	(*ScatterRequest)(nil),         // 29: splitkv.v1.ScatterRequest
+	(*ScatterResponse)(nil),        // 30: splitkv.v1.ScatterResponse
+	(*ConfirmDiskRequest)(nil),     // 31: splitkv.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),    // 32: splitkv.v1.ConfirmDiskResponse
+	(*CaptureClusterRequest)(nil),  // 33: splitkv.v1.CaptureClusterRequest
+	(*CaptureClusterResponse)(nil), // 34: splitkv.v1.CaptureClusterResponse
+	(*RetainCaptureRequest)(nil),   // 35: splitkv.v1.RetainCaptureRequest
+	(*RetainCaptureResponse)(nil),  // 36: splitkv.v1.RetainCaptureResponse
+	(*ReadShardRequest)(nil),       // 37: splitkv.v1.ReadShardRequest
+	(*ReadShardResponse)(nil),      // 38: splitkv.v1.ReadShardResponse
+	(Resource)(0),                  // 39: splitkv.v1.Resource
+	(*ShardStatus)(nil),            // 40: splitkv.v1.ShardStatus
+	(*Verification)(nil),           // 41: splitkv.v1.Verification
+	(*Split)(nil),                  // 42: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 43: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 44: splitkv.v1.Shard
+	(*Record)(nil),                 // 45: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 46: splitkv.v1.IdempotencyResult
+	(*SplitShardRequest)(nil),      // 47: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 48: splitkv.v1.SetCopyRateRequest
+	(*SplitShardResponse)(nil),     // 49: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
-	38, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
+	39, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
 	1,  // 2: splitkv.v1.NodeStatus.node:type_name -> splitkv.v1.Node
 	2,  // 3: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
 	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	39, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	40, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
 	1,  // 7: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
 	2,  // 8: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	39, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	40, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	0,  // 11: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
-	3,  // 12: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	39, // 13: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	41, // 14: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	42, // 15: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	40, // 16: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	41, // 17: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	21, // 18: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
-	40, // 19: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	39, // 20: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	43, // 21: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
-	43, // 22: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	44, // 23: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	45, // 24: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	4,  // 25: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 26: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 27: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	10, // 28: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	12, // 29: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	14, // 30: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	46, // 31: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	16, // 32: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	18, // 33: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	22, // 34: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	20, // 35: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	47, // 36: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	24, // 37: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	25, // 38: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	26, // 39: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	28, // 40: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	30, // 41: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	36, // 42: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	32, // 43: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	34, // 44: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 45: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 46: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 47: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 48: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 49: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 50: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	48, // 51: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 52: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 53: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	23, // 54: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	17, // 55: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	17, // 56: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	39, // 57: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	39, // 58: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	27, // 59: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	29, // 60: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	31, // 61: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	37, // 62: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	33, // 63: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	35, // 64: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	45, // [45:65] is the sub-list for method output_type
-	25, // [25:45] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	40, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	41, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	10, // 11: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
+	0,  // 12: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
+	3,  // 13: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
+	40, // 14: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	42, // 15: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	43, // 16: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	41, // 17: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	42, // 18: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	22, // 19: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
+	41, // 20: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	40, // 21: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	44, // 22: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
+	44, // 23: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	45, // 24: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	46, // 25: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	4,  // 26: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 27: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 28: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	11, // 29: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	13, // 30: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	15, // 31: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	47, // 32: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	17, // 33: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	19, // 34: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	23, // 35: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	21, // 36: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	48, // 37: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	25, // 38: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	26, // 39: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	27, // 40: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	29, // 41: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	31, // 42: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	37, // 43: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	33, // 44: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	35, // 45: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 46: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 47: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 48: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	12, // 49: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	14, // 50: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	16, // 51: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	49, // 52: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	18, // 53: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	20, // 54: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	24, // 55: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	18, // 56: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	18, // 57: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	40, // 58: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	40, // 59: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	28, // 60: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	30, // 61: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	32, // 62: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	38, // 63: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	34, // 64: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	36, // 65: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	46, // [46:66] is the sub-list for method output_type
+	26, // [26:46] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }
@@ -2816,7 +2897,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_admin_proto_rawDesc), len(file_api_splitkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -82,7 +82,7 @@ func New(limits Limits) *Budget {
 	return &Budget{
 		Limits:            limits,
 		MemoryTableBytes:  getShare(22, 4<<30),
-		TableIndexBytes:   cmp.Or(limits.TableIndexBytes, getShare(10, 2<<30)),
+		TableIndexBytes:   cmp.Or(limits.TableIndexBytes, getShare(10, math.MaxInt64)),
 		RowCacheBytes:     cacheBytes / 5 * 2,
 		VersionCacheBytes: cacheBytes / 5 * 2,
 		BlockCacheBytes:   cacheBytes / 5,

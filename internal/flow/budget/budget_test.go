@@ -18,6 +18,10 @@ func TestDefaultSharesFitAnyMemoryFromTheMinimum(t *testing.T) {
 	require.NoError(t, New(ReadProcessLimits()).Validate())
 }
 
+func TestTableIndexShareGrowsWithMemory(t *testing.T) {
+	require.InEpsilon(t, 50<<30, New(Limits{MemoryBytes: 500 << 30}).TableIndexBytes, 0.01)
+}
+
 func TestConnectionsLeaveDescriptorsForFiles(t *testing.T) {
 	b := New(Limits{MemoryBytes: 1 << 30, OpenFileCount: 8192})
 	for _, replicaCount := range []int{2, 300} {

@@ -160,7 +160,11 @@ func (s *Service) describeNode(verificationID uint64) *pb.GetNodeResponse {
 	response.ClusterId, response.Node.Id = clusterID, uint64(nodeID)
 	response.Load, response.UnavailableReplicas = started.GetLoad(), started.ListUnavailable()
 	response.CutOff = started.Directory().HasLostLeader()
-	counters := started.Stats().Counters
+	stats := started.Stats()
+	counters, tableIndex := stats.Counters, stats.Storage.TableIndex
+	response.TableIndex = &pb.TableIndexStatus{
+		LimitBytes: uint64(tableIndex.MaxBytes), RequiredBytes: uint64(tableIndex.RequiredBytes), MemoryShort: tableIndex.IsShort,
+	}
 	response.PeakBufferMemoryBytes = uint64(counters.PeakBufferMemoryBytes.Load())
 	response.PeakBufferDiskBytes = uint64(counters.PeakBufferDiskBytes.Load())
 	if verificationID != 0 {

@@ -159,6 +159,15 @@ func collectStorage(out emitter, stats node.Stats) {
 	}
 	emitCache("row", storage.RowCacheBytes, storage.RowCacheHitCount, storage.RowCacheMissCount)
 	emitCache("block", storage.BlockCacheBytes, storage.BlockCacheHitCount, storage.BlockCacheMissCount)
+	index := storage.TableIndex
+	emitCache("table_index", index.ByteCount, index.HitCount, index.MissCount)
+	out.emitGauge("table_index_limit_bytes", "Memory for the filters and block indexes of table files.", float64(index.MaxBytes))
+	out.emitGauge("table_index_required_bytes", "Memory that would hold all filters and block indexes.", float64(index.RequiredBytes))
+	shortValue := 0.0
+	if index.IsShort {
+		shortValue = 1
+	}
+	out.emitGauge("table_index_memory_short", "1 while many lookups read filters or block indexes that do not fit in memory.", shortValue)
 }
 
 // collectShard runs on the shard's leader only, so each shard has one series in the cluster.

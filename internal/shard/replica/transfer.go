@@ -103,8 +103,8 @@ func (t *leaderTransfer) tick() {
 		t.handOver()
 	case l.stall.IsStoreStalled(), (l.shared.isDiskFull() || r.GetStoreFailure() != nil) && l.hasVoterWithDiskSpace():
 		if t.handOver(); t.GetTarget() != 0 {
-			r.logger.Info("transferring leadership, as the disk is stalled, full or failing", "node", l.group.findNode(t.GetTarget()),
-				"unapplied_count", l.group.commit-r.applied.Entry.Index)
+			r.logger.Info("transferring leadership, as the store cannot serve", "node", l.group.findNode(t.GetTarget()),
+				"cause", t.describeStoreProblem(), "unapplied_count", l.group.commit-r.applied.Entry.Index)
 		}
 	case l.holds.contains(holdEarlierTerms) && l.now-l.start > writepipeline.LagDuration && !l.followers.isCurrent(r.id) && !l.isAwaitingLog():
 		// An election compares logs, so its winner may have far more to apply than another member.
@@ -114,6 +114,20 @@ func (t *leaderTransfer) tick() {
 		if successors := t.listSuccessors(); len(successors) > 0 && !successors[0].IsSlow && l.hasVoterWithDiskSpace() {
 			t.handOver()
 		}
+	}
+}
+
+func (t *leaderTransfer) describeStoreProblem() string {
+	l := t.leader
+	switch cause := l.stall.GetCause(); {
+	case l.shared.isDiskFull():
+		return leadership.StallDescriptions[leadership.DiskFullStall]
+	case !l.stall.IsStoreStalled():
+		return "operations on the store's files fail"
+	case cause == leadership.FetchStall && l.shared.Engine.IsTableIndexShort():
+		return leadership.StallDescriptions[cause] + ", and the table index is short of memory (--table-index-size)"
+	default:
+		return leadership.StallDescriptions[cause]
 	}
 }
 

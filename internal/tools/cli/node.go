@@ -53,6 +53,7 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 				printRow(output, "CPU:", formatPercent(load.GetCpuUtilization()))
 				printRow(output, "Memory:",
 					fmt.Sprintf("%s, peak %s", humanize.IBytes(node.RssBytes), humanize.IBytes(node.PeakRssBytes)))
+				printTableIndex(output, node.TableIndex)
 				printRow(output, "Disk:", fmt.Sprintf("%s free of %s",
 					humanize.IBytes(load.GetDiskFreeBytes()), humanize.IBytes(load.GetDiskTotalBytes())))
 				printNodeSignals(output, load)
@@ -60,6 +61,17 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 			})
 		}),
 	}
+}
+
+func printTableIndex(output io.Writer, index *pb.TableIndexStatus) {
+	if index == nil {
+		return
+	}
+	text := fmt.Sprintf("needs %s, limit %s", humanize.IBytes(index.RequiredBytes), humanize.IBytes(index.LimitBytes))
+	if index.MemoryShort {
+		text += "; short of memory, so lookups read the rest from files: raise --table-index-size or add memory"
+	}
+	printRow(output, "Table index:", text)
 }
 
 // removeNeedlessAdvice replaces the advice to confirm the disk for each of replicas whose keys are known to be served.
