@@ -23,7 +23,7 @@ func TestReadersRaceFlushesAndCompactions(t *testing.T) {
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{
 		FS: vfs.NewMem(), Runtime: runtime, TableBytes: 1 << 10, RowCacheBytes: 64 << 10,
-		TableIndexBytes: 2 << 20, // some reads evict tables, and some go to Pebble
+		TableIndexBytes: 32 << 10, MaxOpenFileCount: 32, // reads evict pages and files
 
 		OnFailure: func(err error) { t.Error(err) },
 	})

@@ -58,7 +58,7 @@ func drawOptions(seed uint64) Options {
 	autoSplitBytes, bufferBytes := int64(32<<10)<<random.IntN(6), int64(8<<10)<<random.IntN(8)
 	segmentBytes, snapshotRate := int64(32<<10)<<random.IntN(4), int64(32<<10)<<random.IntN(8)
 	retireTimeout := 200 * time.Millisecond << random.IntN(8)
-	tableIndexBytes := int64(256<<10) << (2 * (seed % 6)) // from 4 tables to all
+	tableIndexBytes := int64(1<<10) << (2 * (seed % 6)) // from no page to all
 	initialVersion := ids.MaxClusterVersion
 	if seed%5 == 0 {
 		initialVersion = ids.ClusterVersion1

@@ -97,9 +97,9 @@ func TestIndexMatchesPebble(t *testing.T) {
 				previous.Release()
 				var expectedRows, rows []string
 				start, end := drawSpan(t)
+				index.StartReads([][]byte{start, end})
 				for _, key := range slices.Compact(slices.Sorted(slices.Values(allKeys))) {
 					var value []byte
-					index.StartReads([][]byte{[]byte(key)})
 					require.True(t, index.Get([]byte(key), func(found []byte) { value = slices.Clone(found) }), "declined %q", key)
 					expected, closer, err := db.Get([]byte(key))
 					require.Equal(t, expected, value, "%q", key)
