@@ -18,6 +18,8 @@ const (
 	streamBatchCount    = 64
 	minStreamBatchBytes = 4 << 20
 	maxStreamBatchBytes = 32 << 20
+	// maxTableCopyBytes hold three tables of a compaction, which cannot be divided.
+	maxTableCopyBytes = 128 << 20
 
 	// Rewriting rows takes several times the CPU of copying tables. It still ends sooner if more than
 	// maxCopiedGarbageShare of the tables is garbage, or if they are smaller on average
@@ -48,6 +50,7 @@ type FileStream struct {
 	rows           *rowRewriter          // nil before the first step
 	batch          []StreamedFile
 	batchBytes     int
+	reservedBytes  int64
 	buffers        streamBuffers
 }
 
@@ -86,16 +89,35 @@ func (s *Store) snapshotFiles() (*Snapshot, error) {
 func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord, isStateInFiles, mayCopyTables bool) (_ *FileStream, err error) {
 	f := &FileStream{store: s, snapshot: snapshot, record: record, estimatedBytes: s.DiskBytes(), isStateInFiles: isStateInFiles}
 	// A copier keeps the tables that compactions replace, and a short disk needs their space.
-	if !mayCopyTables || s.db.Compactions.IsDiskShort() {
+	if !mayCopyTables || s.db.Compactions.IsDiskShort() || !f.reserveCopyMemory() {
 		return f, nil
 	}
 	// A flush may have ended since snapshot. It cannot pass the mark while the writer is here,
 	// so the memory tables of snapshot hold every row that differs between the tables and the mark.
 	if f.tables, err = s.db.NewTableCopier(isStateInFiles); err != nil {
-		snapshot.Close()
+		f.Close()
 		return nil, err
 	}
 	return f, nil
+}
+
+// reserveCopyMemory admits one stream, and others up to half of the memory tables' share. Rewriting needs less memory.
+func (f *FileStream) reserveCopyMemory() bool {
+	engine := f.store.engine
+	f.reservedBytes = min(f.estimatedBytes, maxTableCopyBytes)
+	if engine.tableCopyBytes.Add(f.reservedBytes) > max(f.reservedBytes, engine.options.MemoryBytes/2) {
+		f.releaseTables()
+		return false
+	}
+	return true
+}
+
+func (f *FileStream) releaseTables() {
+	if f.tables != nil {
+		f.tables.Close()
+	}
+	f.store.engine.tableCopyBytes.Add(-f.reservedBytes)
+	f.tables, f.reservedBytes = nil, 0
 }
 
 // GetIndex returns a log index that the captured state has reached.
@@ -107,8 +129,7 @@ func (f *FileStream) WriteStep() (files []StreamedFile, isLast bool, err error) 
 	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes))
 	if f.rows == nil {
 		if f.tables != nil && !f.isCopyFaster() {
-			f.tables.Close()
-			f.tables = nil
+			f.releaseTables()
 		}
 		if f.rows, err = newRowRewriter(f.snapshot, targetBytes, f.tables != nil); err != nil {
 			return nil, false, err
@@ -118,7 +139,7 @@ func (f *FileStream) WriteStep() (files []StreamedFile, isLast bool, err error) 
 	if f.tables != nil && f.tables.GetRemainingCount() > 0 {
 		file.Name, file.Data, err = f.tables.CopyNext(f.buffers.take)
 	} else {
-		file, isLast, err = f.rows.writeStep(f.buffers.take)
+		file, isLast, err = f.rows.writeStep(&f.buffers)
 	}
 	if file.Name != "" {
 		f.batch, f.batchBytes = append(f.batch, file), f.batchBytes+cap(file.Data)
@@ -192,8 +213,6 @@ func (f *FileStream) Close() {
 	if f.rows != nil {
 		f.rows.close()
 	}
-	if f.tables != nil {
-		f.tables.Close()
-	}
+	f.releaseTables()
 	f.snapshot.Close()
 }

@@ -180,6 +180,18 @@ func TestStoreOfMostlyGarbageIsRewritten(t *testing.T) {
 	require.Equal(t, listRows(t, store), listRows(t, received))
 }
 
+func TestStreamsBeyondTheMemoryLimitRewriteRows(t *testing.T) {
+	n := newThreadedNode(t, storage.Options{MemoryBytes: 6 << 20, TableBytes: 4 << 20})
+	store := n.createStore()
+	flushEffects(t, store, makeRows(1), 1)
+	for range 2 {
+		for index, stream := range []*storage.FileStream{n.openStream(store), n.openStream(store)} {
+			_, copiedBytes := n.receiveStore(stream)
+			require.Equal(t, index == 0, copiedBytes > 0)
+		}
+	}
+}
+
 func TestStreamOfABadTableFailsOrHoldsEveryRow(t *testing.T) {
 	f := createFixture(t, 1)
 	for range 3 {

@@ -48,13 +48,13 @@ func newRowRewriter(snapshot *Snapshot, targetBytes int, isFlush bool) (_ *rowRe
 }
 
 // writeStep returns a file with a name if the step completed one.
-func (w *rowRewriter) writeStep(getBuffer func(byteCount int) []byte) (file StreamedFile, isLast bool, err error) {
+func (w *rowRewriter) writeStep(buffers *streamBuffers) (file StreamedFile, isLast bool, err error) {
 	stepBytes := 0
 	var writeErr error
 	isLast = true
 	err = w.snapshot.Scan(keys.Span{Start: w.nextKey, End: tablefile.RowSpan.End}, func(key, value []byte) bool {
 		if w.table == nil {
-			w.startTable(key, getBuffer(w.bufferBytes))
+			w.startTable(key, buffers.take(w.bufferBytes))
 		}
 		if stepBytes >= rewriteStepBytes || bytes.Compare(key, w.tableEnd) >= 0 {
 			w.nextKey, isLast = bytes.Clone(key), false
@@ -73,6 +73,10 @@ func (w *rowRewriter) writeStep(getBuffer func(byteCount int) []byte) (file Stre
 	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || len(w.content.Data) >= w.targetBytes) {
 		err = w.table.Close()
 		file = StreamedFile{fmt.Sprint(unflushedPrefix, w.tableCount), w.content.Data}
+		if len(file.Data) < cap(file.Data)/2 { // Many small tables may be in flight.
+			file.Data = bytes.Clone(file.Data)
+			buffers.put(w.content.Data)
+		}
 		w.table, w.content, w.tableCount = nil, nil, w.tableCount+1
 	}
 	return file, isLast, err
