@@ -76,6 +76,10 @@ func TestRolesLimitCalls(t *testing.T) {
 			require.NoError(t, err)
 			_, err = records.Recv()
 			requireAccess(security.RoleAdmin, err)
+			changes, err := pb.NewWatchClient(channel).Watch(ctx, &pb.WatchRequest{})
+			require.NoError(t, err)
+			_, err = changes.Recv()
+			requireAccess(security.RoleReadOnly, err)
 			conn, err := rpc.DialFrames(ctx, server.address, config, rpc.ProtocolPeer, &peerpb.Hello{})
 			requireAccess(security.RoleNode, err)
 			if err == nil {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/histogram"
@@ -22,6 +24,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/node/fanin"
+	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -201,6 +204,9 @@ func startServer(t testing.TB, node Node, credentials *security.NodeCredentials,
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
 	s.Server = New(Options{
+		OpenWatch: func(*pb.WatchRequest) (*watch.Watcher, error) {
+			return nil, status.Error(codes.Unimplemented, "fake node")
+		},
 		AuditLogger: slog.New(slog.DiscardHandler),
 		Logger:      slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
 		GetIdentity: func() rpc.Identity { return testIdentity },

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -26,8 +27,9 @@ type leaseKeeper struct {
 	// ranges are those of rangesOf.
 	ranges   keys.RangeSet
 	rangesOf *statepb.WatchLease
-	// markIndex was the end of the log at the last renewal.
+	// markIndex was the end of the log at markTime.
 	markIndex ids.Index
+	markTime  time.Duration
 }
 
 // getWatchedRanges returns the ranges in which a fetch that starts now must prepare to log expiries.
@@ -59,10 +61,12 @@ func (k *leaseKeeper) receiveRenewal(renewal *peerpb.WatchRenewal) {
 		k.requested = changefeed.AddRange(k.requested, keys.Range{Start: bytes.Clone(renewal.Start), End: bytes.Clone(renewal.End)})
 	}
 	// Only a committed entry shows the watchers of an idle shard that they are not cut off.
-	if l.group.lastIndex <= k.markIndex+1 {
-		l.writes.RequestEntry()
+	if now := l.shared.Runtime.Elapsed(); now-k.markTime >= watchRenewalInterval*9/10 {
+		if l.group.lastIndex <= k.markIndex+1 {
+			l.writes.RequestEntry()
+		}
+		k.markIndex, k.markTime = l.group.lastIndex, now
 	}
-	k.markIndex = l.group.lastIndex
 }
 
 // maintain ends a lease that nobody has renewed.

@@ -1,0 +1,59 @@
+# Watch
+
+## Problem
+
+Seat maps polled the hot leader, and nothing told a service that a hold had expired. A watch must have no gap through splits and moves, which relief causes exactly when a sale is watched most.
+
+## Decisions
+
+**A position is only a log index.** A child's log starts at its parent's cutover, so indexes rise along a lineage, and exactly one shard has the entry after a given index for a given key. A cursor needs no shard IDs, and a split needs no handover. Other stores lost events in that handover: a position off by one, a restart from the first position, a parent deleted before its consumers knew the children.
+
+**Nodes poll; replicas do not push.** A reply names a range and an interval of indexes, and applies to any subscription that it covers. A push would have needed registration, flow control and a separate path for catching up. Here a slow watcher is unsubscribed, and reads the log later. The price is that polls are 5 ms apart on a busy shard. The log itself is thus the one subscription to applied entries, and the applier has no hook.
+
+**The log stays behind when a replica goes.** Three ways to keep a cursor valid after a split or a move:
+
+| Option | Result |
+|---|---|
+| Keep the frozen parent running | Not built. It keeps the parent's files, and does nothing for moves |
+| Copy the log to the new replica | Not built. It adds gigabytes of traffic to a relief |
+| The tombstone keeps its applied entries, and the cursor lists the nodes that had the shard | Chosen. It costs one field. A cursor is lost if all those nodes are removed or rebuilt |
+
+**Expiries are logged under a replicated lease.** Its ranges only grow, so one index, its start, tells whether a cursor has missed an expiry.
+
+- A write to a watched range fetches the record that it replaces, and logs its expiry first. An index of all TTLs with their values would avoid that lookup, but a new leader could not write until it had built that, which would lengthen every cutover.
+- Timeliness comes from an index of keys in buckets of 100 ms, which the leader fills by a scan. At 60,000 holds/s of 8 minutes it would have 29 million keys, so it forgets the latest when it is full, and scans again.
+
+**Marks are entries.** A watched shard that is idle logs an empty entry every 400 ms. A follower that is cut off applies none, and the poll moves on after 1.2 s.
+
+**Cursors last 15 minutes, not an hour.** A start replays the whole log ([log-retention.md](log-retention.md)), and an hour of a sale would be tens of GiB.
+
+## What failed
+
+- The flag of an expiry raised the limit of an effect's flags, from which the marker of compressed entries was derived. So the compressed entries of 7502f6a no longer decoded, nor could it read new ones. The simulation runs one binary, and did not notice. The marker is now a constant of its own.
+- Events on a follower lagged by up to 200 ms on a quiet shard, because a leader withholds its commit index. It now sends that at once to followers that serve watches. The same lag remained after a split: the child's first renewal was dropped, because no leader was known yet.
+- With one candidate node gone for good, a lost cursor is given up only after a timeout. The simulated client reconnected every 5 s of silence, which restarted that timeout for ever (2 of 120 random seeds). A client's silence timeout now doubles.
+
+The simulation compares each watcher's events with the committed logs that it rebuilds from the network. Of 120 seeds with eight watchers each, none had a gap or a repeat. In one, which had a full disk, four cursors were refused as too old.
+
+## Measured
+
+`go test ./test/data -run '^$' -bench Watchers -benchtime 1x -watched-rate R -watchers N`: 20 s of holds through a split. Three nodes, the writer and all watchers shared **three cores** of a busy machine, so these show that it works, not what it can do. Latency counts from a write's scheduled time. Each is one run, and no event was missed.
+
+| Writes/s | Watchers | Write p50, p99 (ms) | Event p50, p99 (ms) | Nodes' cores |
+|---|---|---|---|---|
+| 10,000 | 0 | 3.0, 11 | | 1.78 |
+| 10,000 | 1,000 | 4.0, 19 | 8.1, 24 | 1.82 |
+| 60,000 | 0 | 4.4, 28 | | 1.71 |
+| 60,000 | 1, of the whole sale | 4.4, 41 | 8.1, 48 | 1.74 |
+| 2,000 | 10,000 | 12, 79 | 21, 111 | 2.00 |
+
+10,000 watchers were established in 2.5 s. `watch --include-existing` printed 512,000 rows of 128 shards in 3.1 s.
+
+## Remaining
+
+1. The target: 10,000 watchers at 60,000 writes/s on enough cores, a p99 lag of 25 ms, and at most 10% more write latency. Compare with etcd. `bench onsale --watchers` does not exist; it should replace `BenchmarkWatchers`.
+2. A node decodes each entry once, but encodes each watcher's response by itself, and visits every subscription for each reply.
+3. An idle watched shard never quiesces. Its marks could come from a round of reads in place of an entry.
+4. A shard serves one start at a time for each node. A new leader scans all its watched rows before their expiries are timely.
+5. A drained node takes its retained log with it. A longer retention needs the faster start first.
+6. A merge must start its child above both parents' indexes, let a poll continue from each parent's last index, and join their leases. The bugs that others had there (a hung subscriber of the absorbed range, inherited locks, a leftover span) have no scenario until merges exist. A forced recovery must end the lease, and a range delete needs an event.
