@@ -18,8 +18,7 @@ type connection struct {
 	abandonedCalls map[uint64]*call
 	// responseCount includes the responses to attempts that have ended.
 	responseCount uint64
-	// receiveTime is that of the last batch.
-	receiveTime time.Duration
+	responses     responseMeter
 	// isProcessLate is that of the last nodeselect.PathSample.
 	isProcessLate bool
 

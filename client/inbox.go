@@ -70,7 +70,7 @@ func (d *dispatcher) handleBatch(batch receivedBatch, now time.Duration) {
 	case batch.err != nil:
 		d.dropConnection(connection, batch.err, now)
 	case connection.node != nil:
-		connection.receiveTime = now
+		connection.responses.recordBatch(len(batch.responses), batch.findLastCall(), now)
 		d.selector.RecordAdvice(connection.node, batch.minDirectRate, batch.leaderRate, now)
 		d.clock.recordTime(batch.time, batch.isPrompt())
 		d.handleResponses(connection, batch.responses, now)

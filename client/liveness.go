@@ -18,7 +18,7 @@ var (
 // connectionCheck is a connection whose responses are late, and what its socket shows.
 type connectionCheck struct {
 	*connection
-	// silenceStart is the connection's receiveTime.
+	// silenceStart is when the connection's last batch arrived.
 	silenceStart        time.Duration
 	sample              nodeselect.PathSample
 	unacknowledgedBytes uint64
@@ -32,7 +32,7 @@ func (d *dispatcher) checkConnections(dueTime time.Duration) {
 	if d.selector.GetNextCheckTime() <= dueTime {
 		for _, node := range d.selector.TakeDueChecks(dueTime) {
 			connection := d.connections[node.Index]
-			checks = append(checks, connectionCheck{connection: connection, silenceStart: connection.receiveTime})
+			checks = append(checks, connectionCheck{connection: connection, silenceStart: connection.responses.receiveTime})
 		}
 	}
 	d.unlock()
@@ -108,7 +108,6 @@ func (c *connection) mayArriveInTime(call *call, maxGap, now time.Duration) bool
 	if call.Request.IsWrite() && call.RequestBytes <= nodeselect.MaxCheapRepeatBytes {
 		return false
 	}
-	// A read keeps half of its time for another node.
-	return !call.Request.IsWrite() && now-c.receiveTime < maxGap && c.receiveTime > call.SentAt+maxGap/2 && now-call.SentAt < call.deadline-now ||
-		c.transfer.canFinish(call, c.countAwaitedResponses(call.attemptID), maxGap, now)
+	responseCount := c.countAwaitedResponses(call.attemptID)
+	return c.responses.canDrain(responseCount, call.deadline, maxGap, now) || c.transfer.canFinish(call, responseCount, maxGap, now)
 }

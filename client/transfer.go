@@ -89,3 +89,23 @@ func (m *transferMeter) canFinish(call *call, responseCount int, maxSilence, now
 		m.remainingBytes <= maxRate*(call.deadline-now).Seconds() &&
 			float64(call.RequestBytes) <= maxRate*call.getTimeout().Seconds() // The kernel may hold only a part of the request.
 }
+
+// responseMeter tells a connection whose backlog drains in time from one that has become too slow.
+type responseMeter struct {
+	// receiveTime is that of the last batch. interval is a moving average of the time for each response of a backlog.
+	receiveTime, interval time.Duration
+}
+
+// recordBatch takes the call of the batch's last response, or nil.
+func (m *responseMeter) recordBatch(responseCount int, last *call, now time.Duration) {
+	if last != nil {
+		m.interval += ((now-max(m.receiveTime, last.SentAt))/time.Duration(responseCount) - m.interval) / 8
+	}
+	m.receiveTime = now
+}
+
+// canDrain reports whether responses still arrive, at a rate that may bring responseCount more before deadline.
+// It errs towards yes, because a repeat on a shared link delays the whole backlog.
+func (m *responseMeter) canDrain(responseCount int, deadline, maxSilence, now time.Duration) bool {
+	return now-m.receiveTime < min(maxSilence/3+8*m.interval, maxSilence+m.interval) && time.Duration(responseCount)*m.interval*2/3 < deadline-now
+}

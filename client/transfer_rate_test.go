@@ -41,3 +41,18 @@ func TestReadLeavesQueueOfSlowFrames(t *testing.T) {
 	require.False(t, canFinish(5, 6*time.Second))
 	require.True(t, canFinish(3, 6*time.Second), "the queue ends after 9 s")
 }
+
+func TestBacklogIsLeftOnlyIfItCannotDrainInTime(t *testing.T) {
+	var meter responseMeter
+	var now time.Duration
+	canDrainAfter := func(batchCount int, interval, silence time.Duration) bool {
+		for range batchCount {
+			now += interval
+			meter.recordBatch(1, &call{}, now)
+		}
+		return meter.canDrain(50, now+10*time.Second, getMaxTransferGap(time.Second), now+silence)
+	}
+	require.False(t, canDrainAfter(20, time.Millisecond, 375*time.Millisecond), "a fast node has fallen silent")
+	require.True(t, canDrainAfter(20, 100*time.Millisecond, 375*time.Millisecond), "a saturated link retransmits")
+	require.False(t, canDrainAfter(10, 400*time.Millisecond, 0), "the link has kept a quarter of its rate")
+}

@@ -9,7 +9,7 @@ import (
 
 // For bulkDuration after a read has returned minBulkResponseBytes, reads
 // use a second connection to their node, so that no write waits behind them.
-// The few clients that may dial leaders do so from minDirectBulkResponseBytes on.
+// The few clients that may dial leaders do so from minDirectBulkResponseBytes on, and also for large writes.
 const (
 	minBulkResponseBytes       = 128 << 10
 	minDirectBulkResponseBytes = 16 << 10
@@ -27,14 +27,24 @@ func (s *Selector) recordResponseSize(response *pb.Response, now time.Duration) 
 	if byteCount >= bytesPerRequest {
 		s.grant.countRequests(byteCount/bytesPerRequest, now)
 	}
-	if byteCount >= minBulkResponseBytes || byteCount >= minDirectBulkResponseBytes && s.grant.grantedCount >= minBulkResponseBytes/bytesPerRequest {
+	if byteCount >= minBulkResponseBytes || byteCount >= minDirectBulkResponseBytes && s.isBusy() {
 		s.bulkEndTime = now + bulkDuration
 	}
 }
 
+// isBusy reports whether the client has been among the busiest for minBulkResponseBytes.
+func (s *Selector) isBusy() bool { return s.grant.grantedCount >= minBulkResponseBytes/bytesPerRequest }
+
+func (s *Selector) isBulk(call *Call, now time.Duration) bool {
+	if call.RequestBytes > MaxCheapRepeatBytes && s.isBusy() {
+		return true
+	}
+	return now < s.bulkEndTime && !call.Request.IsWrite() && call.Request.GetRoutes == nil
+}
+
 // chooseConnection returns node, or its bulk connection. No call waits for the dial of that.
 func (s *Selector) chooseConnection(call *Call, node *Node, now time.Duration) *Node {
-	if now >= s.bulkEndTime || !node.IsReady() || call.Request.IsWrite() || call.Request.GetRoutes != nil {
+	if !node.IsReady() || !s.isBulk(call, now) {
 		return node
 	}
 	if node.bulk == nil {

@@ -103,3 +103,19 @@ func TestUnavailableShardReachesFewNodes(t *testing.T) {
 	require.True(t, used[1] && used[2] && used[3], "the replicas are tried")
 	require.LessOrEqual(t, len(used), 7)
 }
+
+func TestLargeWritesOfBusyClientHaveTheirOwnConnection(t *testing.T) {
+	f := newFixture(1, 1)
+	f.LearnRoute(newRoute(2, 1, "", "", 1))
+	sendWrite := func(byteCount int) *Node {
+		txn := &pb.TxnRequest{Mutations: []*pb.Mutation{{Key: []byte("a")}}}
+		return f.attempt(&Call{Request: &pb.Request{Txn: txn}, RequestBytes: byteCount}).Node
+	}
+	sendWrite(100_000)
+	primary := sendWrite(100_000)
+	require.Zero(t, f.completeDials(time.Millisecond))
+	require.Same(t, primary, sendWrite(100_000), "no write waits for the dial")
+	require.Equal(t, 1, f.completeDials(time.Millisecond))
+	require.Same(t, primary, sendWrite(100_000).primary)
+	require.Same(t, primary, sendWrite(100))
+}
