@@ -88,13 +88,14 @@ func (d *dispatcher) handleResponses(connection *connection, responses []*pb.Res
 		connection.attempts.prefetchCall(response.Id)
 	}
 	for _, response := range responses {
-		call := connection.attempts.findCall(response.Id)
-		if hasNewRoute = d.selector.RecordResponse(connection.node, response, call == nil, now) || hasNewRoute; response.Id != nodeselect.PingID {
+		if response.Id != nodeselect.PingID {
 			connection.responseCount++
 		}
-		if call == nil {
+		if call := connection.attempts.findCall(response.Id); call == nil {
+			hasNewRoute = d.selector.RecordResponse(connection.node, nil, response, now) || hasNewRoute
 			d.handleLateResponse(connection, response)
 		} else {
+			hasNewRoute = d.selector.RecordResponse(connection.node, &call.Call, response, now) || hasNewRoute
 			d.recordAnswer(call, response, now)
 			d.endAttempt(call, response, now)
 		}

@@ -142,14 +142,16 @@ func (s *connectionSet) sendAttempt(k *call) {
 		c.RelayedAttemptCount++
 	}
 	k.transmit(connection.machine, func(response *pb.Response, isCurrent bool) {
-		if s.receiveResponse(node, connection, response, !isCurrent) && isCurrent {
+		if !isCurrent {
+			s.receiveResponse(node, connection, nil, response)
+		} else if s.receiveResponse(node, connection, &k.selection, response) {
 			k.endAttempt(response)
 		}
 	})
 }
 
 // receiveResponse reports whether response has arrived. The loss of one breaks its connection.
-func (s *connectionSet) receiveResponse(node *nodeselect.Node, connection *clientConnection, response *pb.Response, isLate bool) bool {
+func (s *connectionSet) receiveResponse(node *nodeselect.Node, connection *clientConnection, current *nodeselect.Call, response *pb.Response) bool {
 	defer s.scheduleWake()
 	if s.peers[node] != connection {
 		return false
@@ -159,7 +161,7 @@ func (s *connectionSet) receiveResponse(node *nodeselect.Node, connection *clien
 		return false
 	}
 	s.recordAdvice(node)
-	s.RecordResponse(node, response, isLate, s.client.cluster.Elapsed())
+	s.RecordResponse(node, current, response, s.client.cluster.Elapsed())
 	return true
 }
 
@@ -171,7 +173,7 @@ func (s *connectionSet) checkPath(node *nodeselect.Node) {
 	action := s.CheckPath(node, nodeselect.PathSample{}, now)
 	if connection := s.peers[action.PingTarget]; connection != nil {
 		s.client.exchange(connection.machine, nodeselect.NewPing(), func(response *pb.Response) {
-			s.receiveResponse(action.PingTarget, connection, response, false)
+			s.receiveResponse(action.PingTarget, connection, nil, response)
 		})
 	}
 	if action.MustClose {

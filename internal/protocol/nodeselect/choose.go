@@ -1,8 +1,10 @@
 package nodeselect
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -78,6 +80,9 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	if node == nil {
 		node = s.findGateway(shard, now)
 	}
+	if node == nil && !call.isDirect {
+		node = s.findBrieflyFailedGateway(shard)
+	}
 	if node == nil {
 		node = s.findLastResort(call.route, now)
 	}
@@ -93,6 +98,14 @@ func (s *Selector) findMember(route *pb.Route, leader *Node, now time.Duration) 
 		s.dials.planDial(leader, now)
 	}
 	return findUsable(s.listReplicas(route), route.GetShard().ShardID(), now)
+}
+
+// findBrieflyFailedGateway keeps one slow election from making thousands of clients dial the shard's replicas. It may return nil.
+func (s *Selector) findBrieflyFailedGateway(shard ids.ShardID) *Node {
+	return findLeastRecentlyFailed(slices.DeleteFunc(s.appendGateways(nil), func(node *Node) bool {
+		failures := node.shardFailures[shard]
+		return node.path.isOvertaken || failures.lastTime-failures.firstTime >= leaderAvoidDuration
+	}), shard)
 }
 
 // findLastResort follows the failure of every connected gateway.
@@ -111,14 +124,18 @@ func (s *Selector) findLastResort(route *pb.Route, now time.Duration) (node *Nod
 	if node != nil {
 		return node
 	}
-	// The nodes take turns. Those with a working path go first.
+	return findLeastRecentlyFailed(s.appendGateways(replicas), shard)
+}
+
+// findLeastRecentlyFailed lets the connected nodes take turns. Those with a working path go first.
+func findLeastRecentlyFailed(nodes []*Node, shard ids.ShardID) (node *Node) {
 	getRank := func(n *Node) time.Duration {
 		if n.path.isOvertaken {
 			return Never
 		}
-		return n.shardFailureTimes[shard]
+		return n.shardFailures[shard].lastTime
 	}
-	for _, other := range s.appendGateways(replicas) {
+	for _, other := range nodes {
 		if other.IsReady() && (node == nil || getRank(other) < getRank(node)) {
 			node = other
 		}
@@ -151,18 +168,21 @@ func (n *Node) isUsable(shard ids.ShardID, avoidDuration, now time.Duration) boo
 	if !n.IsReady() || n.isBypassed(now) {
 		return false
 	}
-	failureTime, hasFailed := n.shardFailureTimes[shard]
-	return !hasFailed || now-failureTime >= avoidDuration
+	failures, hasFailed := n.shardFailures[shard]
+	return !hasFailed || now-failures.lastTime >= avoidDuration
 }
 
-// recordShardFailure is for one shard, because a node may reach one leader and not another.
+// failureSeries is a node's failures of one shard since it last served that. It may reach one leader and not another.
+type failureSeries struct{ firstTime, lastTime time.Duration }
+
 func (n *Node) recordShardFailure(shard ids.ShardID, now time.Duration) {
-	if n.shardFailureTimes == nil {
-		n.shardFailureTimes = map[ids.ShardID]time.Duration{}
-	} else if _, isKnown := n.shardFailureTimes[shard]; !isKnown {
-		maps.DeleteFunc(n.shardFailureTimes, func(_ ids.ShardID, failureTime time.Duration) bool { return now-failureTime >= gatewayAvoidDuration })
+	hasEnded := func(_ ids.ShardID, failures failureSeries) bool { return now-failures.lastTime >= gatewayAvoidDuration }
+	if n.shardFailures == nil {
+		n.shardFailures = map[ids.ShardID]failureSeries{}
+	} else if hasEnded(shard, n.shardFailures[shard]) {
+		maps.DeleteFunc(n.shardFailures, hasEnded)
 	}
-	n.shardFailureTimes[shard] = now
+	n.shardFailures[shard] = failureSeries{cmp.Or(n.shardFailures[shard].firstTime, now), now}
 }
 
 // BeginAttempt records that call is sent to node, which Choose has just returned, and sets the routing fields of its request.
@@ -184,8 +204,8 @@ func (s *Selector) BeginAttempt(call *Call, node *Node, now time.Duration) {
 	}
 }
 
-// RecordResponse takes every response from node, also those to pings and to attempts that have ended. It reports whether a route was new.
-func (s *Selector) RecordResponse(node *Node, response *pb.Response, isLate bool, now time.Duration) (hasNewRoute bool) {
+// RecordResponse takes every response from node, with a nil call for a ping or an attempt that has ended. It reports whether a route was new.
+func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response, now time.Duration) (hasNewRoute bool) {
 	if s.countAnswered(node, response.Id == PingID, now); response.Id == PingID {
 		return false
 	}
@@ -193,8 +213,11 @@ func (s *Selector) RecordResponse(node *Node, response *pb.Response, isLate bool
 	for _, route := range response.Routes {
 		hasNewRoute = s.LearnRoute(route) || hasNewRoute
 	}
+	if call != nil && response.Failure == nil {
+		delete(node.getPrimary().shardFailures, call.GetShardID())
+	}
 	// The timeouts of all calls may be too short to see such a response.
-	if isLate && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE && len(response.Routes) > 0 {
+	if call == nil && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE && len(response.Routes) > 0 {
 		node.getPrimary().recordShardFailure(response.Routes[0].GetShard().ShardID(), now)
 	}
 	return hasNewRoute

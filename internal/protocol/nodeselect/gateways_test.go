@@ -29,7 +29,7 @@ func newHomeFixture(t *testing.T) (f *fixture, first, second *Node) {
 }
 
 func (f *fixture) serve(node *Node) {
-	f.RecordResponse(node, &pb.Response{Id: 1, Outcome: pb.Outcome_OUTCOME_APPLIED}, false, f.now)
+	f.RecordResponse(node, nil, &pb.Response{Id: 1, Outcome: pb.Outcome_OUTCOME_APPLIED}, f.now)
 }
 
 // runLoad returns the number of dials, and the last call.
@@ -84,6 +84,19 @@ func TestLostHomeIsReplacedAfterTheFailover(t *testing.T) {
 	dialCount, call = f.runLoad(10, 2*homeRepairDelay)
 	require.Equal(t, 2, dialCount, "the lost home, and its replacement")
 	require.Same(t, first, call.Node)
+}
+
+func TestBriefOutageOfShardCausesNoDial(t *testing.T) {
+	f, _, _ := newHomeFixture(t)
+	for range 5 {
+		for range 10 {
+			f.RecordUnavailable(f.send("a"), f.now)
+			require.Zero(t, f.completeDials(100*time.Millisecond))
+		}
+		call := f.send("a")
+		f.RecordResponse(call.Node, call, &pb.Response{Id: 1, Outcome: pb.Outcome_OUTCOME_APPLIED}, f.now)
+		require.Zero(t, f.completeDials(2*time.Second))
+	}
 }
 
 // Each node that gets a request has to dial the shard's members.

@@ -46,7 +46,7 @@ func (c pathCase) run(t *testing.T, duration time.Duration) (run pathRun) {
 		}
 		for node, pongTime := range pongTimes {
 			if pongTime == f.now {
-				f.RecordResponse(node, &pb.Response{Id: PingID}, true, f.now)
+				f.RecordResponse(node, nil, &pb.Response{Id: PingID}, f.now)
 			}
 		}
 		for _, node := range f.TakeDueChecks(f.now) {

@@ -62,11 +62,11 @@ type nodeState struct {
 	phase phase
 	dialState
 	// id and release are those of the node that the connection reached.
-	id                ids.NodeID
-	release           ids.Release
-	path              pathState
-	advice            advice
-	shardFailureTimes map[ids.ShardID]time.Duration
+	id            ids.NodeID
+	release       ids.Release
+	path          pathState
+	advice        advice
+	shardFailures map[ids.ShardID]failureSeries
 	// isInitial is set for a connection that no request asked for.
 	isInitial bool
 	lastUsed  time.Duration
