@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -76,6 +77,7 @@ func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Pi
 			return false, err
 		}
 		err = status.Error(codes.Unavailable, "no route is known")
+		var leaderErr error // The followers only say that they do not lead.
 		for _, node := range listReplicaNodes(routes) {
 			if piece, err = w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start}); err == nil {
 				return true, nil
@@ -85,10 +87,11 @@ func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Pi
 				return false, nil
 			}
 			if !adminclient.IsTransient(err) {
-				break
+				return false, err
 			}
+			leaderErr = cmp.Or(leaderErr, err)
 		}
-		return false, err
+		return false, cmp.Or(leaderErr, err)
 	})
 	return piece, err
 }
