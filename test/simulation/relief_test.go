@@ -50,13 +50,13 @@ func (s *surge) sendWrites() {
 	})
 }
 
-func (s *surge) listEvents() (events []*pb.Event) {
-	s.Machines[0].Call(func(n *node.Node) {
+func (c *Cluster) listEvents() (events []*pb.Event) {
+	c.Machines[0].Call(func(n *node.Node) {
 		n.Directory().ListEvents(&pb.ListEventsRequest{}, func(response *pb.ListEventsResponse, _ error) {
 			events = append([]*pb.Event{}, response.Events...)
 		})
 	})
-	s.WaitUntil("the events are listed", func() bool { return events != nil })
+	c.WaitUntil("the events are listed", func() bool { return events != nil })
 	return events
 }
 

@@ -729,9 +729,11 @@ type ShardLoad struct {
 	OrderedStepWaitSeconds float64   `protobuf:"fixed64,11,opt,name=ordered_step_wait_seconds,json=orderedStepWaitSeconds,proto3" json:"ordered_step_wait_seconds,omitempty"`
 	HotKeys                []*HotKey `protobuf:"bytes,12,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	// Requests have arrived, but the leader has no rates yet, as just after a cutover.
-	Unmeasured    bool `protobuf:"varint,13,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unmeasured bool `protobuf:"varint,13,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	// The part of write_bytes_per_second that is due to Load requests, as of an import or a restore.
+	BulkBytesPerSecond float64 `protobuf:"fixed64,130,opt,name=bulk_bytes_per_second,json=bulkBytesPerSecond,proto3" json:"bulk_bytes_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -853,6 +855,13 @@ func (x *ShardLoad) GetUnmeasured() bool {
 		return x.Unmeasured
 	}
 	return false
+}
+
+func (x *ShardLoad) GetBulkBytesPerSecond() float64 {
+	if x != nil {
+		return x.BulkBytesPerSecond
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -1584,7 +1593,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\"0\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\xfa\x04\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xae\x05\n" +
 	"\tShardLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
@@ -1602,7 +1611,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\bhot_keys\x18\f \x03(\v2\x12.splitkv.v1.HotKeyR\ahotKeys\x12\x1e\n" +
 	"\n" +
 	"unmeasured\x18\r \x01(\bR\n" +
-	"unmeasured\"\xbc\x01\n" +
+	"unmeasured\x122\n" +
+	"\x15bulk_bytes_per_second\x18\x82\x01 \x01(\x01R\x12bulkBytesPerSecond\"\xbc\x01\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vmatch_index\x18\x02 \x01(\x04R\n" +

@@ -216,6 +216,7 @@ func (m *ShardLoad) CloneVT() *ShardLoad {
 	r.SaturatedResource = m.SaturatedResource
 	r.OrderedStepWaitSeconds = m.OrderedStepWaitSeconds
 	r.Unmeasured = m.Unmeasured
+	r.BulkBytesPerSecond = m.BulkBytesPerSecond
 	if rhs := m.HotPartitions; rhs != nil {
 		tmpContainer := make([]*HotPartition, len(rhs))
 		for k, v := range rhs {
@@ -743,6 +744,9 @@ func (this *ShardLoad) EqualVT(that *ShardLoad) bool {
 		}
 	}
 	if this.Unmeasured != that.Unmeasured {
+		return false
+	}
+	if this.BulkBytesPerSecond != that.BulkBytesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1521,6 +1525,14 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BulkBytesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkBytesPerSecond))))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Unmeasured {
 		i--
@@ -2356,6 +2368,9 @@ func (m *ShardLoad) SizeVT() (n int) {
 	}
 	if m.Unmeasured {
 		n += 2
+	}
+	if m.BulkBytesPerSecond != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4090,6 +4105,17 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unmeasured = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkBytesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkBytesPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6887,6 +6913,17 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unmeasured = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkBytesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkBytesPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

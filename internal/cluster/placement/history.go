@@ -167,6 +167,7 @@ func replaceRates(load, source *pb.ShardLoad, share float64) *pb.ShardLoad {
 		DiskBytes: load.GetDiskBytes(), SaturatedResource: load.GetSaturatedResource(), ArrivalsPerSecond: share * source.ArrivalsPerSecond,
 		WritesPerSecond: share * source.WritesPerSecond, WriteBytesPerSecond: share * source.WriteBytesPerSecond,
 		ReadsPerSecond: share * source.ReadsPerSecond, ReadBytesPerSecond: share * source.ReadBytesPerSecond,
+		BulkBytesPerSecond: share * source.BulkBytesPerSecond,
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 type overload struct {
 	resource  pb.Resource
 	dimension dimension
-	// capacity is the work that saturates the node.
+	// capacity is the work that saturates the node, bulk loads included.
 	capacity float64
 	// saturatedTime and actionTime are the last times of saturation, and of a running action.
 	saturatedTime, actionTime time.Duration
@@ -52,6 +52,7 @@ func IsShardSaturated(load *pb.ShardLoad) bool {
 func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	c.updateBacklogs(now, cluster)
 	served, mean := measureNodes(cluster)
+	bulk := sumWork(cluster, getBulkWork)
 	var minWork work
 	minWork.addMultiple(mean, getMinSkew(cluster))
 	for index := range cluster.Nodes {
@@ -59,7 +60,7 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 		// A snapshot keeps its two ends busy only for a while.
 		current := c.overloads[ids.NodeID(n.Id)]
 		if n.needsRelief && n.isAvailable() && (now >= c.getNodeHistory(n).snapshotUntil || current != nil && !current.isInferred) {
-			c.recordSaturation(now, n, served[index], minWork)
+			c.recordSaturation(now, n, served[index], bulk[index], minWork)
 		}
 	}
 	for index := 0; index < len(cluster.Shards) && len(c.overloads) > 0; index++ {
@@ -104,24 +105,16 @@ func (c *Controller) updateBacklogs(now time.Duration, cluster *Cluster) {
 
 // measureNodes returns the work that each node serves, and the mean over the available nodes.
 func measureNodes(cluster *Cluster) (served []work, mean work) {
-	served = make([]work, len(cluster.Nodes))
+	served = sumWork(cluster, getServedWork)
 	for _, s := range cluster.Shards {
-		leaderWork, followerWork := getServedWork(s.Load)
 		leader := cluster.findNode(s.Leader)
-		if leader == nil || leaderWork == (work{}) {
+		if leader == nil || signals.GetLeaderCost(s.Load) < minCost {
 			continue
 		}
 		if resource := s.Load.SaturatedResource; IsShardSaturated(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
 			leader.saturatedResource, leader.needsRelief = resource, leader.needsRelief || !s.mayHaveSlowLeader
 			if leader.saturatedDimension = getDimension(resource); s.Load.ReadBytesPerSecond > s.Load.WriteBytesPerSecond {
 				leader.saturatedDimension = requestCost
-			}
-		}
-		for _, replica := range s.Replicas {
-			if replica.NodeID() == s.Leader {
-				served[replica.NodeId-1].addMultiple(leaderWork, 1)
-			} else if replica.IsVoter() && cluster.findNode(replica.NodeID()) != nil {
-				served[replica.NodeId-1].addMultiple(followerWork, 1)
 			}
 		}
 	}
@@ -159,14 +152,15 @@ func getMinSkew(cluster *Cluster) float64 {
 	return minSkew
 }
 
-func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWork work) {
-	next := overload{resource: n.saturatedResource, dimension: n.saturatedDimension, capacity: served[n.saturatedDimension], saturatedTime: now}
+func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, minWork work) {
+	next := overload{resource: n.saturatedResource, dimension: n.saturatedDimension, saturatedTime: now}
+	next.capacity = served[next.dimension] + bulk[next.dimension]
 	if next.dimension == writtenBytes {
 		next.capacity /= max(n.Load.GetDiskUtilization(), 1) // The log goes first, so for a while a disk serves more than it can sustain.
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
 	next.isSkewed = served[next.dimension] >= minWork[next.dimension]
-	if next.capacity == 0 || current == nil && !next.isSkewed {
+	if served[next.dimension] == 0 || current == nil && !next.isSkewed {
 		return
 	}
 	if current != nil {

@@ -66,12 +66,21 @@ func (n *node) hasReceiveSlot() bool {
 	return n.receiveSlots < moveSlots && n.machine.receiveSlots < n.machine.slotLimit
 }
 
-// hasSendSlot allows one snapshot on a saturated link. Several would share it, and all end late.
-func (n *node) hasSendSlot() bool {
-	if n.overload != nil && n.overload.resource == pb.Resource_RESOURCE_NETWORK {
-		return n.sendSlots == 0
+// getMaxSendCount allows one snapshot for a saturated link, and one for each saturated core. A snapshot
+// is paced, so their number sets what they take from the requests. More would also all end late.
+func (n *node) getMaxSendCount() int {
+	switch {
+	case n.overload == nil || n.overload.resource == pb.Resource_RESOURCE_DISK:
+		return machineMoveSlots
+	case n.overload.resource == pb.Resource_RESOURCE_CPU:
+		return max(int(n.Load.GetCoreCount()), 1)
+	default:
+		return 1
 	}
-	return n.sendSlots < n.machine.nodeSendSlotLimit && n.machine.sendSlots < n.machine.slotLimit
+}
+
+func (n *node) hasSendSlot() bool {
+	return n.sendCount < n.getMaxSendCount() && n.sendSlots < n.machine.nodeSendSlotLimit && n.machine.sendSlots < n.machine.slotLimit
 }
 
 func (s *shard) hasCapacity(kind Kind, to *node) bool {
@@ -92,6 +101,7 @@ func (p *planner) takeSlots(s *shard, source, to *node) {
 		slots = largeShardSlots
 	}
 	if source != nil {
+		source.sendCount++
 		source.sendSlots += slots
 		source.machine.sendSlots += slots
 	}

@@ -37,8 +37,8 @@ type node struct {
 	dataBytes     int64
 	incomingBytes uint64
 
-	receiveSlots, sendSlots, transferCount, leavingCount int
-	machine                                              *machine
+	receiveSlots, sendSlots, sendCount, transferCount, leavingCount int
+	machine                                                         *machine
 	// isFull means that the node, or its machine, has no slot to receive a snapshot.
 	isFull bool
 }

@@ -66,11 +66,11 @@ func (p *planner) relieve() {
 			r.splitHotShards(n)
 		}
 	}
-	overloaded = slices.DeleteFunc(overloaded, (*node).awaitsSplit)
 	for _, n := range overloaded {
 		r.shedLeaders(n)
 		slices.SortStableFunc(n.shards, func(a, b *shard) int { return cmp.Compare(n.getDensity(b), n.getDensity(a)) })
 	}
+	overloaded = slices.DeleteFunc(overloaded, (*node).awaitsSplit)
 	// The replica that leads takes the most work with it, and each shard has only one.
 	r.shedReplicas(slices.Clone(overloaded), true)
 	r.shedReplicas(overloaded, false)
@@ -147,7 +147,7 @@ func (r *reliefRound) shedLeaders(from *node) {
 			continue
 		}
 		to := s.findLeaderTarget(d.compareTargets)
-		if to != nil && to.canTakeWork() && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
+		if to != nil && to.canTakeWork() && !to.awaitsSplit() && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
 			d.isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}

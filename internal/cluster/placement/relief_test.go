@@ -307,3 +307,45 @@ func TestCommandsHaveABudgetForTheWholeCluster(t *testing.T) {
 	require.InEpsilon(t, minCommandsPerSecond*(m.now+burstDuration).Seconds(), len(actions), 0.1)
 	require.LessOrEqual(t, actions[0].From, ids.NodeID(600))
 }
+
+func TestOtherLeadershipsLeaveWithoutWaitingForTheSplit(t *testing.T) {
+	m := newModel(6)
+	m.addShard(120_000, 1, 2, 3)
+	m.addShard(2000, 1, 2, 4)
+	m.addShard(2000, 1, 2, 3) // Its other voters are about to lead children.
+	actions := m.decide()
+	require.Equal(t, SplitShard, actions[0].Kind)
+	require.Equal(t, []Action{{Kind: TransferLeader, Shard: 3, From: 1, To: 4, Reason: ReasonCPU}}, actions[1:])
+}
+
+func TestSaturatedNodeSendsOneSnapshotForEachCore(t *testing.T) {
+	for _, coreCount := range []int{1, 2} {
+		m := newModel(18)
+		for _, n := range m.Nodes {
+			n.Load.CoreCount = float64(coreCount)
+		}
+		m.snapshotBytesPerSecond = 1 << 20
+		m.addShard(200_000, 1, 2, 3)
+		m.splitShard(m.Shards[0], 12)
+		sendCounts := map[ids.NodeID]int{}
+		for _, action := range m.run(t, time.Second) {
+			sendCounts[action.Source]++
+		}
+		require.Equal(t, map[ids.NodeID]int{1: coreCount, 2: coreCount, 3: coreCount}, sendCounts)
+	}
+}
+
+func TestOnlyRequestsBesideABulkLoadCountAsDemand(t *testing.T) {
+	for writesPerSecond, expectedSplitCount := range map[float64]int{0: 0, 2000: 0, 60_000: 1} {
+		const bulkBytesPerSecond = 8 << 20
+		m := newModel(6)
+		m.addShard(writesPerSecond, 1, 2, 3)
+		cluster := m.observe()
+		cluster.Nodes[0].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+		cluster.Shards[0].Load.WriteBytesPerSecond += bulkBytesPerSecond
+		cluster.Shards[0].Load.BulkBytesPerSecond = bulkBytesPerSecond
+		actions := m.controller.Decide(time.Second, cluster)
+		require.Len(t, actions, expectedSplitCount, writesPerSecond)
+		require.Equal(t, expectedSplitCount, countActions(actions, SplitShard), writesPerSecond)
+	}
+}

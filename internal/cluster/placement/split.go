@@ -17,8 +17,9 @@ const (
 	// node's work. If it needs more, its children split again once they have nodes of their own.
 	maxSplitDemandRatio = 2.25
 	// A shard of childUtilization that would take too long to move splits into children of childBytes.
+	// Smaller ones would move sooner, but each child delays the cutover, and costs batching.
 	maxMovedBytes = 1 << 30
-	childBytes    = 128 << 20
+	childBytes    = 512 << 20
 	// Only a split can relieve a node that has soleShardShare of its work in one shard.
 	soleShardShare = 0.8
 )
@@ -31,9 +32,9 @@ func (s *shard) canSplit() bool {
 
 func (s *shard) isSplitting() bool { return s.Splitting || s.hasInFlight(SplitShard) }
 
-// awaitsSplit reports whether a running split is about to change much of the overloaded node's work.
+// awaitsSplit reports whether a running split is about to change much of an overloaded node's work.
 func (n *node) awaitsSplit() bool {
-	return slices.ContainsFunc(n.shards, func(s *shard) bool {
+	return n.overload != nil && slices.ContainsFunc(n.shards, func(s *shard) bool {
 		return s.isSplitting() && s.getWorkOn(n)[n.overload.dimension] > n.work[n.overload.dimension]/2
 	})
 }

@@ -52,9 +52,36 @@ func (w *work) addMultiple(other work, factor float64) {
 // getServedWork returns the work of the requests that a shard serves, on its leader and on each follower.
 func getServedWork(load *pb.ShardLoad) (leader, follower work) {
 	if cost := signals.GetLeaderCost(load); cost >= minCost {
-		return work{cost, load.WriteBytesPerSecond, cost}, work{signals.GetFollowerCost(load), load.WriteBytesPerSecond}
+		byteCount := signals.GetForegroundWriteBytes(load)
+		return work{cost, byteCount, cost}, work{signals.GetFollowerCost(load), byteCount}
 	}
 	return work{}, work{}
+}
+
+// getBulkWork returns the work of a shard's bulk loads, which getServedWork omits.
+func getBulkWork(load *pb.ShardLoad) (leader, follower work) {
+	cost, byteCount := signals.GetBulkCost(load), load.GetBulkBytesPerSecond()
+	return work{cost, byteCount, cost}, work{cost, byteCount}
+}
+
+// sumWork returns the total of getWork over the voters on each node.
+func sumWork(cluster *Cluster, getWork func(*pb.ShardLoad) (leader, follower work)) []work {
+	totals := make([]work, len(cluster.Nodes))
+	for index := range cluster.Shards {
+		s := &cluster.Shards[index]
+		leaderWork, followerWork := getWork(s.Load)
+		if cluster.findNode(s.Leader) == nil || leaderWork == (work{}) {
+			continue
+		}
+		for _, replica := range s.Replicas {
+			if replica.NodeID() == s.Leader {
+				totals[replica.NodeId-1].addMultiple(leaderWork, 1)
+			} else if replica.IsVoter() && cluster.findNode(replica.NodeID()) != nil {
+				totals[replica.NodeId-1].addMultiple(followerWork, 1)
+			}
+		}
+	}
+	return totals
 }
 
 // getWorkOn returns the work that s demands of its voter n.

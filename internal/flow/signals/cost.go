@@ -6,6 +6,8 @@ import pb "github.com/finchline/splitkv/api/splitkv/v1"
 const (
 	leaderWriteCost = 3
 	bytesPerCost    = 1 << 10
+	// bulkBytesPerCost is the size of a typical record, each of which costs about as much as a small write.
+	bulkBytesPerCost = 256
 )
 
 // GetRequestCost returns what request costs the leader, at least 1. A scan is
@@ -24,15 +26,24 @@ func GetRequestCost(request *pb.Request, meanReadBytes int) int {
 // GetWriteCost returns what a write costs the leader.
 func GetWriteCost(work pb.WorkSummary) int { return leaderWriteCost + work.ValueBytes/bytesPerCost }
 
-// GetFollowerCost returns what the requests that a shard serves cost each follower, per second.
+// GetBulkCost returns what a shard's bulk loads cost each replica, per second.
+func GetBulkCost(load *pb.ShardLoad) float64 { return load.GetBulkBytesPerSecond() / bulkBytesPerCost }
+
+// GetForegroundWriteBytes returns the bytes that a shard writes per second, except for bulk loads.
+// Those take whatever capacity is left, and end by themselves, so they are no demand that needs relief.
+func GetForegroundWriteBytes(load *pb.ShardLoad) float64 {
+	return load.GetWriteBytesPerSecond() - load.GetBulkBytesPerSecond()
+}
+
+// GetFollowerCost returns what the requests that a shard serves, except for bulk loads, cost each follower, per second.
 func GetFollowerCost(load *pb.ShardLoad) float64 {
-	return load.GetWritesPerSecond() + load.GetWriteBytesPerSecond()/bytesPerCost
+	return load.GetWritesPerSecond() + GetForegroundWriteBytes(load)/bytesPerCost
 }
 
 // GetLeaderCost returns what they cost the leader, per second.
 func GetLeaderCost(load *pb.ShardLoad) float64 {
 	return leaderWriteCost*load.GetWritesPerSecond() + load.GetReadsPerSecond() +
-		(load.GetWriteBytesPerSecond()+load.GetReadBytesPerSecond())/bytesPerCost
+		(GetForegroundWriteBytes(load)+load.GetReadBytesPerSecond())/bytesPerCost
 }
 
 // GetDemandRatio returns how many requests arrive for each that is served. It is

@@ -89,23 +89,36 @@ type ShardSample struct {
 }
 
 // ShardDetector finds the resource that limits one shard.
-type ShardDetector struct{ step, reads, writes history }
+type ShardDetector struct {
+	step, reads, writes history
+	// unmetCount is the number of consecutive samples with unmet demand.
+	unmetCount int
+}
 
 // AddSample returns the resource that the shard's load saturates, if any.
 func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	// A backlog that shrinks was left by a stall that has ended.
 	const minDemandRatio = 0.95
+	// Credits keep the leader's queues short, so an overload may show only as demand that is not served.
+	const unmetDemandRatio = 1.05
 	isBusy := GetLeaderCost(sample.Load) >= MinSaturatingCost
 	isBacklogged := isBusy && GetDemandRatio(sample.Load) >= minDemandRatio
+	if d.unmetCount++; !isBusy || GetDemandRatio(sample.Load) < unmetDemandRatio {
+		d.unmetCount = 0
+	}
+	// A stall shows as unmet demand for up to a LoadWindow, but leaves the cores idle.
+	isOutOfCores := d.unmetCount >= samplesPerSecond/2 && sample.Node.CPUUtilization >= minContendedUtilization
+	hasUnmetDemand := d.unmetCount > int(LoadWindow/SampleInterval)+1
 	stepWait := time.Duration(sample.Load.OrderedStepWaitSeconds * float64(time.Second))
 	isStepBound := d.step.addSample(isBacklogged && stepWait >= MaxWait && sample.Node.RunQueueDelay < MaxWait &&
 		sample.Node.CoreUtilization < fullUtilization, samplesPerSecond)
 	isReadBound := d.reads.addSample(isBacklogged && sample.ReadWait >= MaxWait, samplesPerSecond)
-	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, samplesPerSecond)
+	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, samplesPerSecond) || hasUnmetDemand
 	switch {
 	case isBusy && sample.Node.Saturated != pb.Resource_RESOURCE_UNSPECIFIED:
 		return sample.Node.Saturated
-	case (isReadBound || isWriteBound) && sample.Node.CoreUtilization >= fullUtilization && sample.Node.getExcessDiskWait() < MaxWait:
+	case (isOutOfCores || (isReadBound || isWriteBound) && sample.Node.CoreUtilization >= fullUtilization) &&
+		sample.Node.getExcessDiskWait() < MaxWait:
 		return pb.Resource_RESOURCE_CPU
 	case isStepBound:
 		return pb.Resource_RESOURCE_ORDERED_STEP

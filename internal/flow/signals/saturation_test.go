@@ -69,3 +69,23 @@ func TestShardNamesTheResourceThatLimitsIt(t *testing.T) {
 		require.Equal(t, test.expected, detector.AddSample(test.ShardSample), name)
 	}
 }
+
+func TestUnmetDemandIsSaturationWithoutAQueue(t *testing.T) {
+	unmet := &pb.ShardLoad{WritesPerSecond: 5000, ArrivalsPerSecond: 6000}
+	for expected, test := range map[pb.Resource]struct {
+		node        Resources
+		sampleCount int
+	}{
+		pb.Resource_RESOURCE_CPU: {Resources{CPUUtilization: 0.8, CoreUtilization: 0.85}, 2},
+		// These outlast the readings of one stall.
+		pb.Resource_RESOURCE_DISK:    {Resources{CPUUtilization: 0.3, DiskWait: time.Second}, 6},
+		pb.Resource_RESOURCE_NETWORK: {Resources{CPUUtilization: 0.3}, 6},
+	} {
+		var detector ShardDetector
+		for range test.sampleCount - 1 {
+			require.Zero(t, detector.AddSample(ShardSample{Load: unmet, Node: test.node}), expected)
+		}
+		require.Equal(t, expected, detector.AddSample(ShardSample{Load: unmet, Node: test.node}))
+		require.Zero(t, detector.AddSample(ShardSample{Load: &pb.ShardLoad{WritesPerSecond: 6000, ArrivalsPerSecond: 6000}, Node: test.node}))
+	}
+}

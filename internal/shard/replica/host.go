@@ -76,7 +76,7 @@ type Host interface {
 	SumReservedDiskBytes(excluded ids.ShardID) int64
 	AllocateSplit(parent ids.ShardID, term ids.Term, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error))
 	RecordVerification(id uint64, verification *pb.Verification)
-	// NotifyChange reports that a replica's View has changed.
+	// NotifyChange reports that a replica's View has changed, or that its load has become saturated.
 	NotifyChange(previous, next *View)
 	// Fail stops the node.
 	Fail(err error)

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/splitkeys"
+	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
 const (
@@ -31,7 +32,7 @@ type loadWindow struct {
 	start                                        time.Duration
 	seconds                                      float64 // set at its end
 	writeCount, writeBytes, readCount, readBytes int
-	scanCount, scanBytes                         int
+	scanCount, scanBytes, bulkBytes              int
 	// arrivalCount includes the requests that are refused, and observedCost only those that the sampler saw.
 	arrivalCount, rejectionCount, observedCost int
 	// withheldCount is the sum of Replica.CountWithheld.
@@ -77,6 +78,22 @@ func (m *loadMonitor) countArrival(call Call, cost int) {
 	}
 }
 
+func (m *loadMonitor) countWrites(proposal *writepipeline.Proposal[Call]) {
+	w := &m.window
+	w.writeCount, w.writeBytes = w.writeCount+len(proposal.Calls), w.writeBytes+proposal.EntryBytes
+	isLoad := func(outcome writepipeline.Outcome) bool { return outcome.Response.GetLoadedCount() > 0 }
+	if !slices.ContainsFunc(proposal.Outcomes, isLoad) {
+		return
+	}
+	var loadSize, totalSize int
+	for index, call := range proposal.Calls {
+		if totalSize += call.GetSize(); isLoad(proposal.Outcomes[index]) {
+			loadSize += call.GetSize()
+		}
+	}
+	w.bulkBytes += proposal.EntryBytes * loadSize / totalSize
+}
+
 func (m *loadMonitor) countReads(class readClass, count, byteCount int) {
 	w := &m.window
 	w.readCount, w.readBytes = w.readCount+count, w.readBytes+byteCount
@@ -102,6 +119,7 @@ func getMeanLoad(windows []loadWindow) *pb.ShardLoad {
 	for _, w := range windows {
 		load.WritesPerSecond += float64(w.writeCount) / seconds
 		load.WriteBytesPerSecond += float64(w.writeBytes) / seconds
+		load.BulkBytesPerSecond += float64(w.bulkBytes) / seconds
 		load.ReadsPerSecond += float64(w.readCount) / seconds
 		load.ReadBytesPerSecond += float64(w.readBytes) / seconds
 		load.RejectionsPerSecond += float64(w.rejectionCount) / seconds
@@ -136,6 +154,7 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	m.sampler.Adjust(float64(w.observedCost)/seconds, l.now)
 	w.seconds = seconds
 	m.recentWindows = append(slices.Delete(m.recentWindows, 0, max(len(m.recentWindows)+1-recentWindowCount, 0)), w)
+	wasSaturated := m.load.GetSaturated()
 	m.load = getMeanLoad(m.recentWindows)
 	m.load.OrderedStepWaitSeconds = w.totalStepWait.Seconds() / float64(max(w.tickCount, 1))
 	m.peakRate = max(m.load.AdmittedPerSecond(), m.peakRate*signals.GetDecayFactor(duration, peakRateHalfLife))
@@ -145,6 +164,9 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	})
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
 	l.replica.publishStatus()
+	if view := l.replica.View(); m.load.Saturated && !wasSaturated {
+		l.shared.Host.NotifyChange(view, view)
+	}
 	l.writes.SetDiskContended(l.shared.IsDiskContended())
 }
 

@@ -192,8 +192,7 @@ func (w *writePipeline) proposeEntry() bool {
 		return false
 	}
 	w.AddProposal(next, index)
-	l.load.window.writeCount += len(next.Calls)
-	l.load.window.writeBytes += next.EntryBytes
+	l.load.countWrites(next)
 	return true
 }
 

@@ -9,18 +9,13 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 )
 
-// stepsPerTurn gives snapshots most of a saturated core, because they may be what ends
-// the saturation. See journal/relief.md.
-const stepsPerTurn = 4
-
 // stepQueue runs the steps of all of a node's streams one at a time, so that
 // sending snapshots never takes more than one core from requests. On saturated cores,
 // it takes turns with them. The oldest stream goes first: each finished move
 // relieves the node, and streams with equal shares would all end late.
 type stepQueue struct {
-	runtime   env.Runtime
-	yielder   *env.Yielder
-	stepCount int
+	runtime env.Runtime
+	yielder *env.Yielder
 
 	mu        sync.Mutex
 	jobs      []job // ascending by startTime
@@ -44,9 +39,7 @@ func (q *stepQueue) submit(next job) {
 }
 
 func (q *stepQueue) runNextStep() {
-	if q.stepCount++; q.stepCount%stepsPerTurn == 0 {
-		q.yielder.Yield()
-	}
+	q.yielder.Yield()
 	q.mu.Lock()
 	next := q.jobs[0]
 	q.jobs = slices.Delete(q.jobs, 0, 1)
