@@ -75,6 +75,7 @@ Three nodes and the driver share three cores of a busy machine, on tmpfs. The ov
 
 ## What remains
 
+- Two targets are unmeasured, because they need a whole machine: 30,000 checkouts/s (`bench onsale --local-nodes 3 --cores-per-node 8 --mix checkout --parts 3 --rate 30000`), and twice the rate of etcd (`go run . --mix checkout-no-counter` in `bench/peers`, whose transactions of several keys have never run).
 - Merges do not exist yet. A merged child needs the union of its parents' tables, and scenarios in which the merge follows an abort, or falls between two releases.
 - Recovery of a shard that has lost its majority must report the intents whose home it was. The sweeper would abort them.
 - While a home has no majority, its intents block their keys in other shards. That is inherent in two-phase commit.
