@@ -76,3 +76,20 @@ func TestUpgradesAndDowngrades(t *testing.T) {
 		r.injectFault()
 	})
 }
+
+// TestLongOutages returns a node after many splits, moves and log segments, so that it catches up from retained logs.
+func TestLongOutages(t *testing.T) {
+	skipIfDurationIsShort(t)
+	r := startRun(t, localcluster.Options{NodeArguments: []string{"--memory-limit", "512MiB", "--disk-throttle", "16MB"}})
+	r.recordAndCheck(func() {
+		index := chooseOne(oldDiskIndex, rand.IntN(nodeCount))
+		r.logEvent("fault: long outage", index)
+		if r.checkSteps(r.cluster.Kill(index)); index == oldDiskIndex && rand.IntN(2) == 0 {
+			r.checkSteps(r.swapDisk())
+		}
+		r.sendOverload()
+		time.Sleep(10*time.Second + rand.N(20*time.Second))
+		r.checkSteps(r.restartNode(index))
+		r.injectFault()
+	})
+}
