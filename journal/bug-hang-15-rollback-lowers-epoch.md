@@ -40,3 +40,4 @@ would also end the refusals that protect its other shards.
 
 **Since then,** [each upgrade from 729ebc2](supported-releases.md) has the two nodes exchange a message while the third voter is up.
 `TestUpgradeWithAllNodesStoppedCorrectsEpochFromBeforeRollback` replaces the expected failure.
+`TestUncorrectedEpochStopsShardOnlyUntilVoterReturnsOrDiskIsConfirmed` keeps its history, for a voter that fails during an upgrade with all nodes stopped.

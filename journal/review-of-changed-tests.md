@@ -96,3 +96,24 @@ Model testers, who wrote none of these changes, judged them by reading.
 | e33d0fa, 353c85d | As strict, and stricter |
 | 1ca92f1 | The same assertions. The 20 concurrent writes of that new test no longer share a key, which had made its checker take over a minute |
 | 6f1457c, 12e27e2 | Each undoes a fix, and removes its tests. An expected failure shows the bug instead |
+
+## Since 7502f6a
+
+A model that wrote none of these changes listed every test that 7502f6a has and 708e769 lacks, and read the changed lines of the simulation, `test/faults`, `test/replay` and
+`test/operations`. It compared the deleted unit tests of import, relays and the client with their successors by name only.
+
+| Test | Verdict |
+|---|---|
+| `TestKnownBugUncorrectedEpochOfShardMemberStopsRepair` (HANG-15) | **Restored.** Its successor lets all nodes run first, and the original history still waits. The upgrade's steps now say that a shard may wait for all its voters. `TestUncorrectedEpochStopsShardOnlyUntilVoterReturnsOrDiskIsConfirmed` requires that the wait is reported, that both remedies end it, and that nothing is lost |
+| `TestRandomFaults` | **Restored.** Gateways had gone from two seeds in three to one, and no seed had a threshold that only a surge passes. Now three in six use them, one with that threshold, and one keeps direct clients |
+| `TestDiscardedProposalsOfIntactNodesLoseNoWrite` | **Restored** at cluster version 2. That it had to forge a conflict was the sign of a [real regression](bug-limit-3-resumed-leader.md#third-fix-the-entries-that-no-checksum-covered) |
+| `TestWrongClockAndCongestedVoterDoNotMoveExpiry` | Looser in 2 of 16 variants, with cause. "Never early" is checked as before. The manual of 7502f6a already allowed expiry late by the clock's error beside so slow a voter, and that text is unchanged. The old limit needed the writer's clock, which was LIMIT-4 |
+| The simulated client waits four times as long on a live node | It follows the Go client. No limit on a pause changed |
+| The other known bugs of LIMIT-3 | Three became passing cases. The proofs for the other two hold. The manual claimed more than they leave, because messages in one direction are not always evidence, and is corrected |
+| The known bugs of LIMIT-2 and LIMIT-6 | Their behavior is now a definition, which tests assert or the assumptions state |
+| Tests that need a node of 729ebc2 or 7744f2b; the count of cutovers in `TestReinstatedParentDoesNotAppointOldCopyAgain` | They went with those nodes' guards. Tests of the refusal and of the stopped upgrade replace them |
+| `TestIdempotentConflictsDoNotFloodLog` | It measures entries and not padded syncs, with 10% of slack. As strict for its promise |
+| `TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode`, `TestOnlyRepairDoesNotYieldToSplit`, `TestLargeBacklogIsReplayedFasterThanItArrived` | Forced by a change of behavior. The second required SIZE-3 |
+| `TestClientsReturnToLeaderAfterSurge` | Its successor requires far less, because small clients now stay on their homes by design |
+| Import's tests | An expired last line under `--overwrite` now keeps an existing record. That is a change for users, and the changelog has it |
+| The known bugs of LOAD-28 and LOAD-33 | Deleted with the client's probes while the README still listed both. Reported to their author |
