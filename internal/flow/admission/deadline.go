@@ -30,8 +30,9 @@ type Deadline struct {
 	Arrival time.Duration
 	// Timeout counts from Arrival. It is zero if the caller did not state one.
 	Timeout time.Duration
-	// HasCredit says that the sender keeps the excess of an overload to itself, so no Queue refuses the request as such.
-	HasCredit bool
+	// IsForwarded says that another node has sent the request. If it HasCredit, that
+	// node keeps the excess of an overload to itself, so no Queue refuses the request as such.
+	IsForwarded, HasCredit bool
 }
 
 // NewDeadline returns the Deadline of a request with the given remaining_ms.

@@ -15,6 +15,10 @@ const RequestOverheadBytes = 640
 // maxIdleCapacity bounds the array that an empty Queue keeps.
 const maxIdleCapacity = 4096
 
+// A queue of longQueueCount requests that has not kept up for maxOverloadWait takes no more
+// forwards. Only senders that have had no reply, or know no credits, can make it that long.
+const longQueueCount = 8192
+
 // Item is a request that waits in a Queue.
 type Item interface {
 	GetDeadline() Deadline
@@ -33,9 +37,9 @@ type Queue[T Item] struct {
 	backlog    Backlog
 
 	// As of the last Update.
-	account   *budget.Account
-	threshold Threshold
-	isFull    bool
+	account        *budget.Account
+	threshold      Threshold
+	isFull, isLong bool
 }
 
 type entry[T Item] struct {
@@ -62,6 +66,7 @@ func (q *Queue[T]) GetDelay(now time.Duration) time.Duration {
 func (q *Queue[T]) Update(now time.Duration) Threshold {
 	q.account.Set(q.byteCount)
 	q.isFull = !q.account.HasRoom(0)
+	q.isLong = len(q.entries) > longQueueCount && q.GetDelay(now) > maxOverloadWait
 	q.threshold = q.backlog.update(q.byteCount, q.GetDelay(now), now)
 	return q.threshold
 }
@@ -83,6 +88,9 @@ func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 	}
 	if q.isFull {
 		return FullFailure
+	}
+	if q.isLong && deadline.IsForwarded {
+		return BusyFailure
 	}
 	q.entries = append(q.entries, q.addEntry(item, deadline, size))
 	return nil

@@ -92,3 +92,24 @@ func TestSenderQueueReleasesItsMemory(t *testing.T) {
 	m.queue.RemoveLate(m.now + time.Minute)
 	require.Zero(t, m.queue.Len()+m.queue.account.GetUsedBytes())
 }
+
+func TestLongQueueOfLeaderRefusesForwardsRetryably(t *testing.T) {
+	queue := NewQueue[unsentRequest](budget.NewPool(1 << 30))
+	forwarded := unsentRequest{Deadline{Timeout: 10 * time.Second, IsForwarded: true, HasCredit: true}}
+	for range 2 * longQueueCount {
+		queue.Update(0)
+		require.Nil(t, queue.Push(forwarded))
+	}
+	queue.Update(2 * maxOverloadWait)
+	require.Equal(t, BusyFailure, queue.Push(forwarded))
+	require.Nil(t, queue.Push(unsentRequest{Deadline{Timeout: 10 * time.Second}}))
+}
+
+func TestOverloadedLeaderRefusesNoRequestWithCredit(t *testing.T) {
+	queue, request := NewQueue[unsentRequest](budget.NewPool(1<<30)), unsentRequest{Deadline{Timeout: time.Second}}
+	require.Nil(t, queue.Push(request))
+	queue.Update(2 * time.Second)
+	require.Equal(t, OverloadedFailure, queue.Push(request))
+	request.HasCredit = true
+	require.Nil(t, queue.Push(request))
+}

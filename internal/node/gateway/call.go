@@ -75,7 +75,7 @@ func (c *call) GetSize() int { return c.size }
 
 func (c *call) GetDeadline() admission.Deadline {
 	deadline := admission.NewDeadline(c.arrival, c.remainingMs)
-	deadline.HasCredit = c.hasCredit
+	deadline.IsForwarded, deadline.HasCredit = c.forwarder != 0, c.hasCredit
 	return deadline
 }
 
