@@ -42,6 +42,9 @@ func NewDeadline(arrival time.Duration, remainingMs uint32) Deadline {
 
 // GetExpiry returns the last time at which the request's execution may start.
 func (d Deadline) GetExpiry() time.Duration {
+	if d.HasCredit { // Its response must also pass a gateway that may be saturated.
+		return d.Arrival + min(cmp.Or(d.Timeout/2, MaxWait), MaxWait)
+	}
 	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, MaxWait), MaxWait)
 }
 

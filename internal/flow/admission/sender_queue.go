@@ -9,6 +9,9 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
+// In an overload, a request waits for credit for its timeout divided by senderWaitDivisor, up to maxOverloadWait.
+const senderWaitDivisor = 8
+
 // SenderQueue holds requests that wait to be forwarded, in order of their arrival in the node.
 //
 // A request waits for up to half of its timeout, which leaves the other half to its leader. Once
@@ -102,7 +105,7 @@ func (q *SenderQueue[T]) checkWait(deadline Deadline, now time.Duration) (failur
 	// That much shorter timeouts expire says nothing about this one.
 	isOverloaded := now-q.refusalStart > timeout/2 && maxWait < 2*q.expiredWait
 	switch {
-	case isOverloaded && wait > min(timeout/overloadWaitDivisor, maxOverloadWait):
+	case isOverloaded && wait > min(timeout/senderWaitDivisor, maxOverloadWait):
 		failure = OverloadedFailure
 	case wait > maxWait:
 		failure, q.expiredWait = ExpiredFailure, max(q.expiredWait, maxWait)

@@ -67,7 +67,7 @@ func TestOverloadedSenderFillsEachBurstOfCreditWithFreshRequests(t *testing.T) {
 		overload := m.run(10*time.Second, 25, timeout)
 		require.Equal(t, 5000, overload.sentCount)
 		require.Equal(t, map[*pb.Failure]int{OverloadedFailure: 5000}, overload.failureCounts)
-		require.LessOrEqual(t, overload.maxWait, min(timeout/5, maxOverloadWait))
+		require.LessOrEqual(t, overload.maxWait, min(timeout/senderWaitDivisor, maxOverloadWait))
 	}
 }
 

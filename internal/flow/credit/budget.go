@@ -12,6 +12,8 @@
 package credit
 
 import (
+	"cmp"
+	"math"
 	"sync"
 	"time"
 
@@ -19,13 +21,20 @@ import (
 )
 
 const (
-	// reserveCost is about 15 ms of one core.
-	reserveCost = 1024
+	// reserveCost is about 8 ms of one core.
+	reserveCost = 512
+	// batchingDelay covers the spacing of entries and frames, which exceeds the commit time of a fast disk.
+	batchingDelay = 10 * time.Millisecond
+	// The target latency is at most a request's timeout divided by timeoutDivisor. A saturated
+	// core commits faster with less in flight, and a write that commits too late ends as unknown.
+	timeoutDivisor = 3
 	// A write takes up to serviceRoundCount round trips to the followers without any backlog:
 	// one for the time and one for its entry, and the wait for the previous one of each.
 	serviceRoundCount = 4
 	// maxGrowthFactor bounds a credit's growth in one round trip, as in TCP's slow start.
 	maxGrowthFactor = 2
+	// maxWeight bounds the factor by which the wait at a sender raises its share.
+	maxWeight = 3
 	// shareInterval is the period at which the reserve is divided again.
 	shareInterval = 50 * time.Millisecond
 )
@@ -47,44 +56,69 @@ type Sample struct {
 	Transit, Residence time.Duration
 	// RoundDuration is how long the shard's majority takes to commit an entry or to confirm a read.
 	RoundDuration time.Duration
+	// SenderWait is how long they had waited for credit, and Timeout what was then left of theirs, or zero.
+	SenderWait, Timeout time.Duration
+}
+
+// getTargetLatency returns the latency of requests that wait in no queue.
+func (s *Sample) getTargetLatency() time.Duration {
+	latency := s.Transit*3/2 + serviceRoundCount*s.RoundDuration + batchingDelay
+	return min(latency, cmp.Or(s.Timeout/timeoutDivisor, latency))
 }
 
 // Budget grants the credits of one node. It is safe for concurrent use, and its zero value is ready.
 type Budget struct {
 	mutex sync.Mutex
-	// demands has the highest InFlightCost of each source since the last division.
-	demands      map[Source]int
-	shareCost    int
-	divisionTime time.Duration
+	// demands has the maxima of each source since the last division.
+	demands   map[Source]demand
+	shareCost int
+	// meanWait weights each source's wait by itself, so that those without a backlog do not count.
+	meanWait, divisionTime time.Duration
+}
+
+type demand struct {
+	cost int
+	wait time.Duration
 }
 
 // GrantCredit returns the credit of the sample's flow, which is positive.
 func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	// By Little's law, the flow's rate is InFlightCost/latency.
 	latency := max(sample.Transit+sample.Residence, time.Microsecond)
-	targetLatency := sample.Transit*3/2 + serviceRoundCount*sample.RoundDuration
-	factor := sample.ServedShare * min(float64(targetLatency)/float64(latency), maxGrowthFactor)
+	factor := sample.ServedShare * min(float64(sample.getTargetLatency())/float64(latency), maxGrowthFactor)
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.demands == nil {
-		b.demands, b.shareCost = map[Source]int{}, reserveCost
+		b.demands, b.shareCost = map[Source]demand{}, reserveCost
 	}
-	b.demands[sample.Source] = max(b.demands[sample.Source], sample.InFlightCost, 1)
+	previous := b.demands[sample.Source]
+	b.demands[sample.Source] = demand{max(previous.cost, sample.InFlightCost, 1), max(previous.wait, sample.SenderWait)}
 	if now-b.divisionTime >= shareInterval {
 		b.divideReserve(now)
 	}
-	return int(factor*float64(sample.InFlightCost)) + b.shareCost
+	// With equal credits, the whole backlog of a mild overload would gather at the busiest sender.
+	// The factor compounds in each round trip, so only a root of the weight applies to it.
+	weight := min(max(float64(sample.SenderWait+shareInterval)/float64(b.meanWait+shareInterval), 1), maxWeight)
+	cost := int(factor*math.Sqrt(math.Sqrt(weight))*float64(sample.InFlightCost) + weight*float64(b.shareCost))
+	if sample.SenderWait < shareInterval { // A quiet shard's bursts must not wait for the small share beside a busy one.
+		return max(cost, int(sample.ServedShare*burstCost))
+	}
+	return cost
 }
 
 // divideReserve takes one step towards max-min fairness: what light sources do not use goes to the others.
 // A share at most doubles, because a short stall leaves few sources in an interval.
 func (b *Budget) divideReserve(now time.Duration) {
-	totalCost, highestCost := 0, 0
-	for _, demand := range b.demands {
-		usedCost := min(demand, b.shareCost)
+	var totalCost, highestCost int
+	var totalMs, totalSquaredMs int64
+	for _, source := range b.demands {
+		usedCost := min(source.cost, b.shareCost)
 		totalCost, highestCost = totalCost+usedCost, max(highestCost, usedCost)
+		waitMs := source.wait.Milliseconds()
+		totalMs, totalSquaredMs = totalMs+waitMs, totalSquaredMs+waitMs*waitMs
 	}
-	b.shareCost, b.divisionTime = min(max(reserveCost*highestCost/totalCost, 1), maxGrowthFactor*b.shareCost), now
+	b.shareCost = min(max(reserveCost*highestCost/totalCost, 1), maxGrowthFactor*b.shareCost)
+	b.meanWait, b.divisionTime = time.Duration(totalSquaredMs/max(totalMs, 1))*time.Millisecond, now
 	clear(b.demands)
 }

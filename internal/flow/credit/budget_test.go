@@ -28,6 +28,7 @@ func runBackloggedFlows(credits []int, costPerSecond float64, roundDuration time
 			now += latency / time.Duration(len(credits))
 			credits[index] = budget.GrantCredit(Sample{
 				Source: Source{Sender: ids.NodeID(index)}, InFlightCost: cost, ServedShare: 1, Residence: latency, RoundDuration: roundDuration,
+				SenderWait: time.Second,
 			}, now)
 		}
 	}
@@ -59,4 +60,23 @@ func TestRefusalsEarnNoCredit(t *testing.T) {
 	var budget Budget
 	sample := Sample{InFlightCost: 100_000, Residence: time.Microsecond, RoundDuration: time.Second}
 	require.Equal(t, reserveCost, budget.GrantCredit(sample, 0))
+}
+
+func TestSenderWithLongerWaitGetsLargerShare(t *testing.T) {
+	var budget Budget
+	credits := map[ids.NodeID]int{}
+	for now := time.Duration(0); now < time.Second; now += 10 * time.Millisecond {
+		for sender := ids.NodeID(1); sender <= 2; sender++ {
+			credits[sender] = budget.GrantCredit(Sample{Source: Source{Sender: sender}, InFlightCost: 1000, SenderWait: time.Duration(sender) * time.Second}, now)
+		}
+	}
+	require.Equal(t, reserveCost/2, credits[1])
+	require.Greater(t, credits[2], credits[1]*11/10)
+}
+
+func TestShortTimeoutLowersCredit(t *testing.T) {
+	sample := Sample{InFlightCost: 6000, ServedShare: 1, Residence: 120 * time.Millisecond, RoundDuration: 30 * time.Millisecond}
+	require.Greater(t, new(Budget).GrantCredit(sample, 0), 6000)
+	sample.Timeout = 180 * time.Millisecond
+	require.Equal(t, 3000+reserveCost, new(Budget).GrantCredit(sample, 0))
 }

@@ -9,8 +9,8 @@ import (
 const (
 	// InitialCost is what a sender may have in flight to a node before any reply.
 	InitialCost = 1024
-	// minInitialCost is what a new flow may send although others have used that up.
-	minInitialCost = InitialCost / 32
+	// burstCost is what a new flow, or one without a backlog, may send whatever the others use.
+	burstCost = InitialCost / 32
 
 	// A small request costs 1. Receiving bytesPerCost more bytes, or looking up keysPerCost more keys, takes about as long.
 	bytesPerCost, keysPerCost = 8 << 10, 4
@@ -34,7 +34,7 @@ func GetCost(request *pb.Request, size int) int {
 type InitialPool struct{ usedCost int }
 
 // NewWindow returns the Window of a new flow.
-func (p *InitialPool) NewWindow() Window { return Window{pool: p, creditCost: minInitialCost} }
+func (p *InitialPool) NewWindow() Window { return Window{pool: p, creditCost: burstCost} }
 
 // Window is a sender's account of one flow.
 type Window struct {

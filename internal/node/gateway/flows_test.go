@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/credit"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
 // grantPuts answers the first request of message, with credit for putCount puts.
@@ -107,4 +109,22 @@ func TestNewLeaderGetsOnlyTheInitialCreditOfABacklog(t *testing.T) {
 		f.answer(f.takeMessage(1), applied)
 	}
 	require.EqualValues(t, scanCount, f.ForwardedCount.Load())
+}
+
+func TestChildrenOnOneNodeDivideItsInitialCredit(t *testing.T) {
+	f := newFixture(t)
+	f.Routes = routing.NewTable()
+	for range 500 {
+		for _, key := range []string{"a", "z"} {
+			f.submit(&pb.Request{Get: &pb.BatchGetRequest{Keys: slices.Repeat([][]byte{[]byte(key)}, 4)}})
+		}
+	}
+	f.Routes.Update(newRoute(3, 2, 1, 2, "", "m"))
+	f.Routes.Update(newRoute(4, 2, 1, 2, "m", ""))
+	f.RunFor(5 * pollInterval)
+	costs := map[uint64]uint32{}
+	for _, message := range f.sent {
+		costs[message.Forward.ShardId] = message.Forward.InFlightCost
+	}
+	require.Equal(t, map[uint64]uint32{3: credit.InitialCost / 2, 4: credit.InitialCost / 2}, costs)
 }

@@ -195,13 +195,7 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
 	transit := admission.MeasureTransit(ids.Timestamp(message.ClockMicros), ids.Timestamp(g.Runtime.Elapsed().Microseconds()))
 	if message.InFlightCost > 0 && len(message.Requests) > 0 {
-		source := credit.Source{Sender: from, Shard: ids.ShardID(message.ShardId)}
-		collector.sample = credit.Sample{Source: source, InFlightCost: int(message.InFlightCost), Transit: transit}
-		collector.arrival, collector.isWrite = g.Runtime.Elapsed(), message.Requests[0].IsWrite()
-		if local := g.GetReplica(source.Shard); local != nil {
-			collector.local = local
-			local.CountWithheld(int(message.OfferedCount) - len(message.Requests))
-		}
+		collector.prepareGrant(message, transit)
 	}
 	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from, hasCredit: message.InFlightCost > 0}, transit)
 }

@@ -98,6 +98,20 @@ func (c *replyCollector) flushLocked() {
 	c.responses, c.size, c.refusalCount, c.cancelTimer = nil, 0, 0, nil
 }
 
+// prepareGrant takes a forward with credit, and reports its sender's backlog to the shard.
+func (c *replyCollector) prepareGrant(message *peerpb.Forward, transit time.Duration) {
+	shard, first := ids.ShardID(message.ShardId), message.Requests[0]
+	if c.local = c.gateway.GetReplica(shard); c.local == nil {
+		return
+	}
+	c.local.CountWithheld(int(message.OfferedCount) - len(message.Requests))
+	c.arrival, c.isWrite = c.gateway.Runtime.Elapsed(), first.IsWrite()
+	c.sample = credit.Sample{
+		Source: credit.Source{Sender: c.to, Shard: shard}, InFlightCost: int(message.InFlightCost), Transit: transit,
+		SenderWait: time.Duration(message.WaitMs) * time.Millisecond, Timeout: time.Duration(first.RemainingMs) * time.Millisecond,
+	}
+}
+
 func (c *replyCollector) grantCredit(requestCount int) uint32 {
 	if c.local == nil {
 		return 0

@@ -69,6 +69,7 @@ func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batc
 		message := &peerpb.Forward{
 			System: route.Shard.ShardID() == ids.SystemShard, Requests: make([]*pb.Request, count),
 			ShardId: route.Shard.Id, InFlightCost: uint32(next.inFlightCost), OfferedCount: uint32(next.offeredCount),
+			WaitMs: uint32((now - next.calls[0].(*call).arrival).Milliseconds()),
 		}
 		copies := make([]pb.Request, count)
 		for index, c := range next.calls {

@@ -95,7 +95,10 @@ func (q *waitQueue) retry(flag *bool) {
 	})
 	// The oldest calls, whose forwards were lost, are queued last.
 	slices.SortStableFunc(calls, func(a, b replica.Call) int { return cmp.Compare(a.(*call).arrival, b.(*call).arrival) })
-	q.gateway.dispatch(calls)
+	// In one batch, the first child of a split would take the initial credit of all.
+	for chunk := range slices.Chunk(calls, maxForwardCalls/4) {
+		q.gateway.dispatch(chunk)
+	}
 	q.add(deferred, false)
 }
 

@@ -2063,7 +2063,9 @@ type Forward struct {
 	// The cost that the requests' flow has in flight, these included. Zero if they take no credit.
 	InFlightCost uint32 `protobuf:"varint,31,opt,name=in_flight_cost,json=inFlightCost,proto3" json:"in_flight_cost,omitempty"`
 	// The number of requests that have joined the flow since its last forward, sent or not.
-	OfferedCount  uint32 `protobuf:"varint,32,opt,name=offered_count,json=offeredCount,proto3" json:"offered_count,omitempty"`
+	OfferedCount uint32 `protobuf:"varint,32,opt,name=offered_count,json=offeredCount,proto3" json:"offered_count,omitempty"`
+	// How long the first of requests has waited in the sender.
+	WaitMs        uint32 `protobuf:"varint,33,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2171,6 +2173,13 @@ func (x *Forward) GetInFlightCost() uint32 {
 func (x *Forward) GetOfferedCount() uint32 {
 	if x != nil {
 		return x.OfferedCount
+	}
+	return 0
+}
+
+func (x *Forward) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
 	}
 	return 0
 }
@@ -3561,7 +3570,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\x05 \x01(\rR\tageMicros\x120\n" +
 	"\x14message_delay_micros\x18\x06 \x01(\rR\x12messageDelayMicros\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\"\xa5\x03\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"\xbe\x03\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
@@ -3573,7 +3582,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\x12\x19\n" +
 	"\bshard_id\x18\x1e \x01(\x04R\ashardId\x12$\n" +
 	"\x0ein_flight_cost\x18\x1f \x01(\rR\finFlightCost\x12#\n" +
-	"\roffered_count\x18  \x01(\rR\fofferedCount\"\x9b\x02\n" +
+	"\roffered_count\x18  \x01(\rR\fofferedCount\x12\x17\n" +
+	"\await_ms\x18! \x01(\rR\x06waitMs\"\x9b\x02\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +

@@ -576,6 +576,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.ShardId = m.ShardId
 	r.InFlightCost = m.InFlightCost
 	r.OfferedCount = m.OfferedCount
+	r.WaitMs = m.WaitMs
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v1.Request, len(rhs))
 		for k, v := range rhs {
@@ -1910,6 +1911,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if this.OfferedCount != that.OfferedCount {
+		return false
+	}
+	if this.WaitMs != that.WaitMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4387,6 +4391,13 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.OfferedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedCount))
 		i--
@@ -6413,6 +6424,9 @@ func (m *Forward) SizeVT() (n int) {
 	}
 	if m.OfferedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedCount))
+	}
+	if m.WaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11282,6 +11296,25 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OfferedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
+			}
+			m.WaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18364,6 +18397,25 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OfferedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
+			}
+			m.WaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

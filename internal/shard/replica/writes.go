@@ -150,7 +150,8 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 		})
 	}
 	// Only the further fetches of a busy shard yield, so a quiet one waits for none, and none stalls.
-	if isFirst {
+	// Nor do writes with credit: that bounds their work, and longer turns make it cheaper.
+	if isFirst || len(f.Calls) > 0 && f.Calls[0].GetDeadline().HasCredit {
 		r.shared.Runtime.Go(fetchRows)
 	} else {
 		r.shared.ReadSchedulers[cheapReads].Submit(&w.fetches, func() (isDone bool) { fetchRows(); return true })
