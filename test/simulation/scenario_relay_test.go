@@ -123,7 +123,7 @@ func TestHomeClientsLeaveLeaderOnlyDuringSurge(t *testing.T) {
 	require.Less(t, s.countWritesTo(leader, 5*time.Second), 20, "of 2,000")
 	s.interval = calmInterval
 	require.Zero(t, s.measure(10*time.Second).dialCount)
-	require.Greater(t, s.countWritesTo(leader, 10*time.Second), 20, "of 400")
+	require.Greater(t, s.countWritesTo(leader, 10*time.Second), 5, "of 400; each home client sends about 10")
 	s.Check()
 }
 
