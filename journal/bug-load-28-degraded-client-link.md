@@ -1,5 +1,7 @@
 # LOAD-28: writes stayed on a degraded link from the client to the leader
 
+This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
+
 **Found by** the model tester `links`, with `links/degraded-client-link-at-cutover.sh`.
 
 **How it showed.** As a split started, the Go client's link to the leader fell to 1 Mbit/s, under 20 puts of 20 KB a second. Its links to the followers stayed fast. The slowest write took 3.3 to 4.1 s in 4 of 4 runs, against a limit of 2 s at a cutover, and 21 ms without the fault. No write failed. With the client of 729ebc2 it took 4.5 to 7.7 s. One run without a split took 5.9 s.

@@ -1,5 +1,7 @@
 # LOAD-3: a leader without bandwidth kept its shards
 
+This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
+
 **Found by** the model tester `pause`: `pause/lossy-node-at-cutover.sh` with `FAULTS=limit300kbit:L`.
 
 **Symptom.** A write took 8.6 s, and 5.9 s in the simulation.

@@ -1,4 +1,6 @@
-# LOAD-33: writes stayed for 8 s on a link that had slowed (partly fixed)
+# LOAD-33: writes stayed for 8 s on a link that had slowed
+
+This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
 
 **Found by** the model tester of afc3444, which introduced it. A Go client filled its uplink of 8 Mbit/s, and its link to the leader
 then dropped to 0.5 Mbit/s. In five runs, 19 to 55 of 321 increments ended as unknown, against at most 1 before that commit.

@@ -15,3 +15,5 @@ Loads are unchanged. A half can divide a shard, and the proof that a restore has
 
 **Still open.** Another model tester showed the same timeout for a `BatchGet` whose client holds the route of the shards' parent, and for a new client's `Load`
 (`TestKnownBugBatchGetDiscoversChildrenSerially`, `TestKnownBugLoadDiscoversShardsSerially`). So did 32 concurrent calls of `BatchGet` on a new client. Fetching the keys' routes before dividing them should cover all three, and was not tried.
+
+**The rest is fixed.** After a shard has handled only a prefix, the client asks for the routes of the remaining keys, and sends their parts side by side. That replaces the halving. With 128 shards, each key is sent at most twice, for a `Load` and for new children too.

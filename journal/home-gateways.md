@@ -1,3 +1,89 @@
 # Home gateways, and "slow is not dead"
 
-This replaces [relays](relays.md) and the probes of [the client](client-retries.md).
+This replaces [relays](relays.md) and the probes of [the client](client-retries.md). Unless noted, figures are from six cores of a crowded machine.
+
+## The problem
+
+In a surge on a busy cluster, 5,000 clients raised their attempts from 66,000 to 250,000 a second, and dialed up to 6,000 times a second. A client could not tell a busy leader from a failed one, so it asked the leader again, with a read through another node. Without those probes alone, goodput was 32,000 to 37,000/s, against 1,500 to 26,000. The relay advisor acted only once the surge had begun, so its dials came at the worst time. On an evenly busy cluster, its nodes named each other (SURGE-2).
+
+## One rule for leaving a path
+
+A node answers every request, and a gateway says when it reaches no leader. So a client has to judge only its own connection. A ping waits in that connection's sockets and links, and in no shard's queue. The client leaves when a later ping on another connection overtakes it. That covers a dead node, a slow link in either direction and a proxy, which had three kinds of probe. It is relative, so a slow client or a slow network does not meet it.
+
+A ping is an empty query for routes with ID 0. An empty batch would not do: a node merges its answer with other responses. Nodes of 7502f6a answer the query too.
+
+Leaving moves only new requests. Those in flight are repeated if the path is silent, or its ping is 1 s old, and then within the budget. They are free only after 1 s of silence beside a prompt alternative.
+
+| Choice | Evidence |
+|---|---|
+| The second ping leaves only once the first is late, and a connection gets two a second at most | By calculation: two pings each 250 ms from 5,000 clients are 40,000 packets a second |
+| Overtaken means 125 ms plus 1.25 of the other round trips, and the next ping counts from the start of the last | With 1.5, counted from its end, `TestVeryLateClientsLeaveCappedRelay` (LOAD-3) took 2.75 s |
+| A further node is dialed after 2 s of silence on all | At 1 s, a unit test with round trips of 1 s everywhere dialed, and then repeated everything |
+| A gateway counts unanswered probes, not time | Its own pause would otherwise look like isolation |
+| It reports after 0.2 s if all members are silent, and after 0.7 s if only the leader is | One threshold would either return every request at each failover, or miss the 500 ms that the test of an isolated relay allows |
+| A client dials replicas only once each gateway has failed the shard for 1 s | Found on rereading: one slow election would have sent all clients to the replicas for 10 s |
+
+With a gateway cut off from the leader at a cutover (SURGE-4), the slowest write took 878 to 939 ms in 8 trials on real processes. It had taken 2.5 s in 1 of 8.
+
+## Slow links
+
+Three real nodes, `tbf` with a queue of 200 ms on the client's link, 13 s of each fault, and 20 small puts a second beside most loads. Times are the slowest small put, or large one if there is no other. A cell without a range is one run.
+
+| Link and load | 7502f6a | The rule alone | Final |
+|---|---|---|---|
+| 1 Mbit/s to the leader, 20 puts of 20 KB a second | 0.49 s | 0.99 s | 0.88 s |
+| The same, one put of 500 KB at a time | 0.53 s | **4.1 s** | 0.41 s |
+| 1.3 Mbit/s to all, one put of 1 MB at a time | 6.9 s | 6.4 s | 7.8 s |
+| 8 Mbit/s to all, 15 puts of 100 KB a second | 3.3 s | 2.3 s, 4 large failed | 0.26-0.33 s in 5; 0 to 2 large refused |
+| 8 Mbit/s saturated, then 0.5 to the leader (LOAD-33) | 6.6, 8.5 s | 2.1 s | 0.39-0.83 s in 6 |
+| 200 kbit/s from the leader, 2,000 puts a second | 0.37 s | 0.73 s | 0.73 s |
+| 2 Mbit/s from the leader, 40 readers of 20 KB (LOAD-28) | 4.4 s | 1.2 s | 0.48 s |
+| The same, 4 readers of 500 KB | timeout | 0.47 s | 0.47 s |
+| 2 Mbit/s from all, 40 readers of 20 KB | 4.5 s | **7.2 s**, 8 reads failed | 0.47 s |
+| 1.3 Mbit/s from all, one reader of 1 MB | 6.4 s | 1.4 s | 2.8 s |
+| 600 kbit/s from all, 32,000 puts (LOAD-34): repeats; unknown | 7,766-9,972; 0 | not run | 2,900-3,808; 0-65 in 5 |
+| The same at 300 kbit/s | 10,481-12,729; 216-289 | 8,807; 9 | 6,170-8,363; 0-235 in 4 |
+| The client loses two nodes; all for 4 s | 0.76; 4.2 s | 0.94; 4.1 s | 0.93; 4.1 s |
+
+"The rule alone" already had a second connection for reads after a response of 128 KiB.
+
+**Wrong guess:** that the one rule would be enough. A client's own backlog delays its ping as a slow link does, and a repeat then takes the same link's bandwidth. Three additions were needed:
+
+1. Bulk connections for a busy client's reads from 16 KiB, and for its large writes. They are never left for being slow. Leaving them failed 2 to 35 of 240 puts on the shared uplink, in four runs.
+2. A large request or a read is repeated only if its connection's backlog cannot drain before the deadline. The first form still repeated young requests, and failed 17 to 58 puts.
+3. A large write that has only just begun restarts once on another path, and its first connection is reset. On a shared link, that loses about 0.4 s a put.
+
+Letting a path that overtakes another end its own bypass made LOAD-33's case time out in 3 of 4 runs: an idle slow link answers a ping sooner than a full fast one.
+
+## Who may send to leaders
+
+The design had each node grant connections to its busiest clients. That needs state for each connection, and a dial to ask. Instead, each node publishes its clients' rate times the number of nodes, over the bound. Only that many clients can each have such a share. A client compares its total rate, not that for one leader: otherwise a heavy client of 1,000 nodes would send everything through one gateway.
+
+A node also publishes the rate that it leads, and a client prefers its second home if the first leads over twice as much. A flag that a node sets by itself was rejected on paper: once its clients have left, it has nothing to compare with. Between equally busy nodes nothing moves.
+
+| Three runs each, alternating, on tmpfs | Direct: p50, ms; nodes' CPU, us a write | Through gateways |
+|---|---|---|
+| One shard, 2,000/s, 64 clients | 2.3-2.6; 784-867 | 2.3-2.4; 819-1,072 |
+| 16 shards on 6 nodes, 8,000/s, 64 clients | 2.6-6.5; 408-614 | 3.8-9.2; 470-610 |
+| One shard, 4 nodes of one core, 24,000/s, 16 clients | 3.1-3.5; 59-62 | 4.6-5.2; 86-89 |
+| 64 clients | 3.3-3.8; 62-68 | 4.5-5.4; 102-106 |
+| 256 clients | 4.0-5.6; 63-64 | 3.8-6.0; 111-114 |
+| 1,024 clients | 7.4-14.4; 62-63 | 5.3-6.3; 114-117 |
+
+The medians cross at about 256 clients, which is the bound. It was not measured on separate machines, where the hop adds a round trip and packets are scarcer.
+
+| One run each | Attempts a write | Dials | Failed; unknown |
+|---|---|---|---|
+| 2,000 clients offer 140,000/s for 11 s to three cores, which serve 95,000 | 1.018 | 3 | 282; 1 |
+| 2,000 clients, 30,000/s, a node paused for 3 s: worst second 0.94 s | 1.019 | 0 | 0 |
+| 3,000 clients, 35,000/s on four nodes; one killed 1 s into the surge, three runs: 0.27-0.57 s | 1.002-1.007 | 164-221 | 0 |
+| The same with no fault; with clients of 7502f6a; nodes of 7502f6a; both | 1 | 0; 1,315; 1,528; 2,338 | 0 |
+
+## What remains
+
+- A gateway's idle core spends 25 to 50 us on a request, probably on wake-ups; it was not profiled. On a cluster that is short of CPU as a whole, that matters.
+- A client learns its gateways only in a handshake, so long-lived clients do not move to new nodes.
+- A node whose task queue is stuck, but which answers pings, holds a request for 8 s. The probes left it sooner.
+- Repeats after a closed connection are free, so on a downlink with a fraction of the needed bandwidth they reach a quarter of the writes.
+- Of seeds 2 to 21, the LOAD-3 test took 2.2 and 2.3 s in two, and "leader killed" 557 ms in one. The simulated client sees a reset only at its next check, which may explain the last.
+- Reads stay on a slow link for as long as they meet their deadlines.

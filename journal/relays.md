@@ -1,5 +1,7 @@
 # Relays for a hot shard
 
+This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
+
 ## The problem
 
 On separate machines, 5,000 clients at 60,000 writes/s waited 3 to 9 s, and 150,000 to 400,000 requests failed in 20 s. A server that does nothing failed the same way: each request is a packet, and those machines handle about 40,000 a second. A prototype with fixed relays failed none. It left open when to relay, through which nodes, and how 5,000 clients change over.
