@@ -329,8 +329,9 @@ func (a *audit) waitForSplit() {
 }
 
 // startMove asks to move a replica of the active shard. The move races the next split, or its fault.
-func (a *audit) startMove() {
-	shard := a.getActiveShard().Route.Shard
+func (a *audit) startMove() { a.moveReplica(a.getActiveShard().Route.Shard) }
+
+func (a *audit) moveReplica(shard *pb.Shard) {
 	for index := range nodeCount {
 		if id := a.cluster.NodeID(index); shard.FindReplicaOnNode(id) == nil {
 			request := &pb.MoveShardRequest{

@@ -32,7 +32,7 @@ func (c goClient) write(ctx context.Context, txn *pb.TxnRequest) *pb.WriteRespon
 	response := <-done
 	return &pb.WriteResponse{
 		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters,
-		Current: response.Current, Failure: response.Failure,
+		Current: response.Current, Failure: response.Failure, Records: response.Records,
 	}
 }
 
