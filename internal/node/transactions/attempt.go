@@ -33,7 +33,7 @@ type attempt struct {
 	descriptor *pb.TxnAttempt
 	stage      attemptStage
 
-	// prepared has the last response of each part. It is nil for the home, and for a prepare in flight.
+	// prepared has a summary of the last response of each part. It is nil for the home, and for a prepare in flight.
 	prepared  []*pb.Response
 	readBytes int
 	// failed is the earliest known conflict, or a rejection that no retry can change.
@@ -41,6 +41,8 @@ type attempt struct {
 	failedOperationIndex int
 	// refusal is why a prepare did not run.
 	refusal *pb.Failure
+	// hasDroppedRecords implies a refusal, and means that failed may not be the earliest conflict.
+	hasDroppedRecords bool
 
 	// answer waits for reservationCount releases. See abortParts.
 	answer           *pb.Response
@@ -52,6 +54,7 @@ func startAttempt(s *sender, t *transaction) {
 		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
 		PriorityMicros: int64(t.priority), DeadlineMicros: int64(s.GetClusterTime().Add(pb.TxnAttemptLifetime)),
 	}}
+	t.setCharge(t.byteCount)
 	for index := homeIndex + 1; index < len(t.parts); index++ {
 		a.sendPrepare(index)
 	}
@@ -70,39 +73,49 @@ func (a *attempt) sendPrepare(index int) {
 }
 
 func (a *attempt) receivePrepared(index int, response *pb.Response) {
-	a.prepared[index] = response
+	a.prepared[index] = summarizeResponse(response)
 	switch {
 	case a.stage == stageReleasing: // The prepare may have followed its release.
 		a.abortPart(index)
 		return
 	case isApplied(response):
 		if a.readBytes += pb.CountRecordBytes(response.Records); a.readBytes > pb.MaxTxnReadBytes {
-			response.Records = nil
 			a.recordFailure(index, newRejection(pb.NewOversizedReadsFailure()))
+		} else {
+			a.prepared[index].Records = a.retainRecords(response.Records...)
 		}
 	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID:
-		a.prepared[index] = &pb.Response{Outcome: response.Outcome} // Only the earliest conflict's record is kept.
 		a.recordFailure(index, response)
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED && a.failed == nil:
 		a.restartTransaction(response)
 		return
 	case !response.Failure.IsLocked():
-		a.refusal = cmp.Or(a.refusal, response.Failure, admission.ExpiredFailure) // never nil, or the attempt would commit
+		a.refusal = cmp.Or(a.refusal, a.prepared[index].Failure, admission.ExpiredFailure) // never nil, or the attempt would commit
 	}
 	a.advanceStage()
 }
 
 func (a *attempt) recordFailure(index int, response *pb.Response) {
-	if operationIndex := a.findFailedOperation(index, response); a.failed == nil || operationIndex < a.failedOperationIndex {
-		a.failed, a.failedOperationIndex = response, operationIndex
+	operationIndex := a.findFailedOperation(index, response)
+	if a.failed != nil && operationIndex >= a.failedOperationIndex {
+		return
 	}
+	failed := summarizeResponse(response)
+	if response.Current != nil {
+		retained := a.retainRecords(response.Current)
+		if retained == nil {
+			return
+		}
+		failed.Current = retained[0]
+	}
+	a.failed, a.failedOperationIndex = failed, operationIndex
 }
 
 func (a *attempt) advanceStage() {
 	isPending := slices.Contains(a.prepared[homeIndex+1:], nil)
 	switch {
 	case isPending && a.stage == stageTrying:
-	case a.failed != nil:
+	case a.failed != nil && !a.hasDroppedRecords:
 		a.abortParts()
 		// The home logs the failure, so that it is final. If another attempt has committed, and so caused it, the home replays that.
 		a.sendCommit(a.describeFailure(a.failed, a.failedOperationIndex), a.setAnswer)

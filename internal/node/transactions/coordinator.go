@@ -25,8 +25,16 @@ type transaction struct {
 	deadline   admission.Deadline
 	priority   ids.Timestamp
 	byteCount  int
-	start      func()
-	respond    func(*pb.Response)
+	// account has chargedBytes from the start to the response.
+	account      *budget.Account
+	chargedBytes int
+	start        func()
+	respond      func(*pb.Response)
+}
+
+func (t *transaction) setCharge(byteCount int) {
+	t.account.Add(byteCount - t.chargedBytes)
+	t.chargedBytes = byteCount
 }
 
 func (t *transaction) GetDeadline() admission.Deadline { return t.deadline }
@@ -68,12 +76,11 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 	}
 	t := &transaction{
 		plan: newPlan(request.Txn), generation: request.Generation, priority: c.sender.GetClusterTime(),
-		deadline: admission.NewDeadline(c.sender.Runtime.Elapsed(), request.RemainingMs),
+		deadline: admission.NewDeadline(c.sender.Runtime.Elapsed(), request.RemainingMs), account: c.account,
 	}
 	t.byteCount = request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
-	chargedBytes := 0
 	t.respond = func(response *pb.Response) {
-		c.account.Add(-chargedBytes)
+		t.setCharge(0)
 		response.Id, response.TxnState, response.ConflictIndex = request.Id, 0, 0
 		if !t.hasWrite() {
 			response.Version = 0
@@ -85,8 +92,6 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 			t.respond(newRejection(admission.FullFailure))
 			return
 		}
-		chargedBytes = t.byteCount
-		c.account.Add(chargedBytes)
 		startAttempt(c.sender, t)
 	}
 	c.sender.queue.Post(func() { c.sender.windows.admitTransaction(t, false) })
