@@ -20,6 +20,9 @@ const (
 	readBatchBytes = 1 << 20
 	// A node whose disk is low ends a read whose client accepts no batch for sendStallTimeout.
 	sendStallTimeout = 10 * time.Second
+	// releaseTimeout covers the sweep of an abandoned intent.
+	releaseTimeout      = 6 * time.Second
+	releasePollInterval = 50 * time.Millisecond
 )
 
 // CaptureCluster implements pb.AdminServer.
@@ -58,10 +61,9 @@ func convertCaptureError(err error) error {
 	}
 }
 
-// ReadShard implements pb.AdminServer.
-func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
+func (s *Service) openReader(request *pb.ReadShardRequest) (*kv.ShardReader, error) {
 	// The wait ignores the caller's cancellation, so that the reader is always closed.
-	reader, err := awaitNode(context.Background(), s, func(n *node.Node, done func(*kv.ShardReader, error)) {
+	return awaitNode(context.Background(), s, func(n *node.Node, done func(*kv.ShardReader, error)) {
 		if request.CaptureId == 0 {
 			n.ReadShard(request.Start, done)
 			return
@@ -69,12 +71,34 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 		reader, err := n.Captures().OpenShard(request.CaptureId, ids.ShardID(request.ShardId))
 		done(reader, convertCaptureError(err))
 	})
+}
+
+// openResolvedReader waits for the release of the shard's present intents, unless a capture decides them.
+// A later intent's transaction had not been acknowledged when the backup began, so the reader may omit it.
+func (s *Service) openResolvedReader(ctx context.Context, request *pb.ReadShardRequest) (*kv.ShardReader, error) {
+	reader, err := s.openReader(request)
+	if err != nil || request.CaptureId != 0 {
+		return reader, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	for earlier := reader.Reader.Locks; err == nil && reader.HasEarlierIntent(earlier, request.LostShards); reader, err = s.openReader(request) {
+		reader.Close()
+		select {
+		case <-time.After(releasePollInterval):
+		case <-ctx.Done():
+			return nil, status.Errorf(codes.Unavailable,
+				"read shard %d: a transaction kept its locks for %v; the shard of its first operation may be unavailable", reader.Shard.Id, releaseTimeout)
+		}
+	}
+	return reader, err
+}
+
+// ReadShard implements pb.AdminServer.
+func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
+	reader, err := s.openResolvedReader(stream.Context(), request)
 	if err != nil {
 		return err
-	}
-	if request.CaptureId == 0 && reader.HasIntentWithHomeOutside(request.LostShards) {
-		reader.Close()
-		return status.Errorf(codes.Unavailable, "read shard %d: it has unfinished transactions, which only a backup of all shards at once can include", reader.Shard.Id)
 	}
 	// The log time of an idle shard does not reach the expiry.
 	if now, isConfirmed := s.node.Load().ReadClusterTime(); isConfirmed && now > reader.MissingResultsExpiry {

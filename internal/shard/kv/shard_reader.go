@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // ShardReader streams one snapshot of a whole shard, for a backup.
@@ -30,10 +31,11 @@ type ShardReader struct {
 	locked map[string]record
 }
 
-// HasIntentWithHomeOutside reports whether the snapshot has an intent that none of shards decides.
-func (s *ShardReader) HasIntentWithHomeOutside(shards []*pb.Shard) bool {
-	for intent := range s.Reader.Locks.Intents {
-		if !slices.ContainsFunc(shards, func(shard *pb.Shard) bool { return shard.Range().Contains(intent.Attempt.Home) }) {
+// HasEarlierIntent reports whether the snapshot still has one of the intents of earlier, other than those that lostShards decide.
+func (s *ShardReader) HasEarlierIntent(earlier *txntable.Table, lostShards []*pb.Shard) bool {
+	for intent := range earlier.Intents {
+		isHome := func(shard *pb.Shard) bool { return shard.Range().Contains(intent.Attempt.Home) }
+		if s.Reader.Locks.FindIntent(intent.Locks[0].Key, intent.Attempt.ID()) != nil && !slices.ContainsFunc(lostShards, isHome) {
 			return true
 		}
 	}
