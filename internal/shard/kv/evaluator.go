@@ -297,7 +297,7 @@ func (e *Evaluator) beginLoad(write *Write, response *pb.Response) ([]*pb.Record
 	}
 	for index, loaded := range records {
 		effectBytes += maxEffectOverheadBytes + len(loaded.Key) + len(loaded.Value)
-		if !e.keyRange.Contains(loaded.Key) || effectBytes > maxLoadEffectBytes {
+		if !e.keyRange.Contains(loaded.Key) || effectBytes > maxLoadEffectBytes || e.isLocked(loaded.Key) {
 			records = records[:index]
 			break
 		}

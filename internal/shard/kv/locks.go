@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -30,13 +31,11 @@ func (e *Evaluator) checkTxnLocks(write *Write, reservations map[int]*statepb.Tx
 	return blockers.NewFailure()
 }
 
+// refuseLockedLoad tests only the first record. A later lock ends the load's prefix; see beginLoad.
 func (e *Evaluator) refuseLockedLoad(load *pb.LoadRequest, response *pb.Response) bool {
-	if !e.txns.HasLocks() {
-		return false
-	}
 	var blockers txntable.Blockers
-	for _, loaded := range load.ListRecords() {
-		e.txns.AddWriteBlockers(&blockers, loaded.Key)
+	if records := load.ListRecords(); len(records) > 0 {
+		e.txns.AddWriteBlockers(&blockers, records[0].Key)
 	}
 	if len(blockers) > 0 {
 		setRejection(blockers.NewFailure(), response)
@@ -59,15 +58,27 @@ func convertBlockers(blockers txntable.Blockers) error {
 	return lockedError{blockers}
 }
 
-func (r *Reader) checkKeyLocks(userKeys [][]byte) error {
+// trimLockedKeys returns the keys before the first partition in which a lock blocks one of them.
+// In a busy shard, many partitions are rarely all unlocked at once.
+func (r *Reader) trimLockedKeys(userKeys [][]byte) ([][]byte, error) {
 	if !r.Locks.HasLocks() {
-		return nil
+		return userKeys, nil
 	}
 	var blockers txntable.Blockers
-	for _, key := range userKeys {
-		r.Locks.AddReadBlockers(&blockers, key, r.LogTime)
+	// A prefix of unsorted keys could divide a partition.
+	partitionIndex, isSorted := 0, slices.IsSortedFunc(userKeys, bytes.Compare)
+	for index, key := range userKeys {
+		if isSorted && !bytes.Equal(keys.Partition(key), keys.Partition(userKeys[partitionIndex])) {
+			if len(blockers) > 0 {
+				break
+			}
+			partitionIndex = index
+		}
+		if r.Locks.AddReadBlockers(&blockers, key, r.LogTime); len(blockers) > 0 && partitionIndex > 0 {
+			return userKeys[:partitionIndex], nil
+		}
 	}
-	return convertBlockers(blockers)
+	return userKeys, convertBlockers(blockers)
 }
 
 // checkPartitionLocks covers the later requests that read a pinned snapshot, which cannot wait for a release.

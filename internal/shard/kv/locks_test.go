@@ -132,3 +132,25 @@ func TestBackupEqualsStateAfterReleases(t *testing.T) {
 		require.Equal(t, readBackup(), before)
 	})
 }
+
+// In a busy shard, one of many keys is always locked.
+func TestBatchGetAndLoadHandlePrefixBeforeLock(t *testing.T) {
+	s, load := newTestShard(t), &pb.LoadRequest{}
+	s.prepareTxn(newIncrement("b#2", 1))
+	userKeys := [][]byte{[]byte("a#1"), []byte("b#1"), []byte("b#2"), []byte("c#1")}
+	readKeys := func(userKeys ...[]byte) *pb.Response {
+		response, err := s.newLockingReader().Read(&pb.Request{Get: &pb.BatchGetRequest{Keys: userKeys}})
+		require.NoError(t, err)
+		return response
+	}
+	require.Len(t, readKeys(userKeys...).Records, 1)
+	require.True(t, readKeys(userKeys[1:]...).Failure.IsLocked())
+	require.True(t, readKeys(userKeys[0], userKeys[2], []byte("a#2")).Failure.IsLocked(), "a prefix would divide the partition a#")
+
+	for _, key := range userKeys {
+		load.Records = append(load.Records, &pb.Record{Key: key})
+	}
+	require.EqualValues(t, 2, s.executeRequest(&pb.Request{Load: load}).LoadedCount)
+	load.Records = load.Records[2:]
+	require.True(t, s.executeRequest(&pb.Request{Load: load}).Failure.IsLocked())
+}

@@ -88,13 +88,14 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 		rejectLostSnapshot(response, request.Keys[0])
 		return nil
 	}
-	if err := r.checkKeyLocks(request.Keys); err != nil {
+	userKeys, err := r.trimLockedKeys(request.Keys)
+	if err != nil {
 		return err
 	}
 	response.SnapshotId = r.SnapshotID
 	isInFirstPartition := func(key []byte) bool { return bytes.Equal(keys.Partition(key), keys.Partition(request.Keys[0])) }
 	size := 0
-	for _, key := range request.Keys {
+	for _, key := range userKeys {
 		if !r.Range.Contains(key) || r.SnapshotID != 0 && !isInFirstPartition(key) {
 			break
 		}
@@ -103,7 +104,6 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 				response.Records = whole
 				break
 			}
-			var err error
 			response.SnapshotId, err = r.pinSource(key)
 			return err
 		}
