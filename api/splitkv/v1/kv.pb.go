@@ -2744,7 +2744,7 @@ func (x *IdempotencyResult) GetExpiresAtMicros() int64 {
 }
 
 // Request is served by the shard that owns its first key. That shard handles
-// the longest prefix of a read or load that it owns and that fits one
+// the longest prefix of a read or load that it owns, that meets no lock and that fits one
 // response; the caller sends the rest again, with that response's snapshot_id or cursor.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
