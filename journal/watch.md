@@ -32,6 +32,7 @@ Seat maps polled the hot leader, and nothing told a service that a hold had expi
 - The flag of an expiry raised the limit of an effect's flags, from which the marker of compressed entries was derived. So the compressed entries of 7502f6a no longer decoded, nor could it read new ones. The simulation runs one binary, and did not notice. The marker is now a constant of its own.
 - Events on a follower lagged by up to 200 ms on a quiet shard, because a leader withholds its commit index. It now sends that at once to followers that serve watches. The same lag remained after a split: the child's first renewal was dropped, because no leader was known yet.
 - With one candidate node gone for good, a lost cursor is given up only after a timeout. The simulated client reconnected every 5 s of silence, which restarted that timeout for ever (2 of 120 random seeds). A client's silence timeout now doubles.
+- Watchers shared the answer to a start whose range ended inside a partition. That divided the partition for the others, and their first mark was that of its later part, ahead of changes to the earlier one (1 of 400 further seeds). A shared start now ends between partitions, and a partition of several pages has no mark until it has caught up.
 
 The simulation compares each watcher's events with the committed logs that it rebuilds from the network. Of 120 seeds with eight watchers each, none had a gap or a repeat. In one, which had a full disk, four cursors were refused as too old.
 

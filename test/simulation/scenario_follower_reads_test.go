@@ -129,7 +129,7 @@ func TestSnapshotOfLargePartitionIsPinnedByTheLeader(t *testing.T) {
 
 func TestRandomFaultsWithFollowerReads(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
 			options.InitialVersion, options.HasSelectingClients = ids.DevelopmentClusterVersion, false

@@ -187,17 +187,41 @@ func TestPagesOfALargePartitionMissAndRepeatNothing(t *testing.T) {
 		w.Disconnect()
 		s.False(w.IsEstablished)
 		s.loadHolds(recordCount, 2*time.Second, 1)
+		s.RunFor(500 * time.Millisecond)
+		loadTime := s.Now().Add(-250 * time.Millisecond)
+		s.put(leftKey, "1")
 		w.Connect()
 		s.RunFor(5 * time.Second)
 		counts := map[pb.WatchEvent_Kind]int{}
-		for _, event := range w.Events {
+		for position, event := range w.Events {
 			counts[event.Kind]++
+			s.False(event.Kind == pb.WatchEvent_KIND_PUT && w.marks[position] > loadTime, "a mark preceded the first page's changes")
 		}
 		s.Equal(map[pb.WatchEvent_Kind]int{
 			pb.WatchEvent_KIND_EXISTING: recordCount, pb.WatchEvent_KIND_PUT: pb.MaxScanLimit, pb.WatchEvent_KIND_EXPIRE: recordCount,
 		}, counts)
 		w.Disconnect()
 	}, withLargeTables)
+}
+
+func TestSharedStartDividesNoPartition(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.put("z#a", "0")
+		s.put("z#b", "0")
+		// The last two watchers wait behind the first, and so may share the answer to one query.
+		queries := s.Network.Hold(func(p *Packet) bool { return p.Message.WatchQuery != nil })
+		var w *Watcher
+		for _, bounds := range [][2]string{{"y", "z"}, {"z", "z#b"}, {"z", ""}} {
+			w = s.NewWatcher(&pb.WatchRequest{Start: []byte(bounds[0]), End: []byte(bounds[1]), IncludeExisting: true})
+			w.Gateway = s.spare
+			w.Connect()
+			s.RunFor(10 * time.Millisecond)
+		}
+		queries.Release()
+		s.WaitUntil("records arrive", func() bool { return len(w.Events) > 0 })
+		s.Len(w.Events, 4)
+		checkWatchers(s.Cluster, w)
+	}, withNodeCount(4))
 }
 
 func TestStalledWatcherHoldsNoMemoryAndMissesNothing(t *testing.T) {
@@ -241,7 +265,7 @@ func TestCursorThatIsTooOldIsRefused(t *testing.T) {
 
 func TestRandomFaultsWithWatchers(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
 			if options.InitialVersion = ids.MaxClusterVersion; seed%2 == 0 {

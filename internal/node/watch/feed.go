@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -154,7 +155,10 @@ func (f *feed) applyStart(s *subscription, changes *changeBatch) {
 	last := len(s.positions) - 1
 	unstarted := s.positions[last]
 	started := position{Range: unstarted.Intersect(changes.covered), index: ids.Index(changes.ThroughIndex), nodeIDs: changes.memberIDs}
-	if !changes.covered.Contains(unstarted.Start) || !s.watcher.addEvents(changes.selectEvents(positions{{Range: started.Range}})) {
+	if !started.Covers(unstarted.Range) && bytes.Equal(started.End, f.query.End) {
+		started.End = keys.Partition(started.End) // Another watcher's range may end inside a partition.
+	}
+	if !started.Contains(unstarted.Start) || !s.watcher.addEvents(changes.selectEvents(positions{{Range: started.Range}})) {
 		return
 	}
 	if s.positions[last] = started; !started.Covers(unstarted.Range) {
@@ -165,7 +169,9 @@ func (f *feed) applyStart(s *subscription, changes *changeBatch) {
 		}
 		s.splitAt(started.End).joinFirstFeed()
 	}
-	s.logTime = ids.Timestamp(changes.LogTimeMicros)
+	if len(s.positions) == 1 { // Earlier pages are older than this one.
+		s.logTime = ids.Timestamp(changes.LogTimeMicros)
+	}
 	f.hub.assignFeed(s, feedKey{changes.Shard.ShardID(), peerpb.WatchQuery_KIND_CATCH_UP})
 }
 
