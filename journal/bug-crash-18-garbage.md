@@ -26,6 +26,8 @@ first of several that start together, left peaks of 513 and 516 MiB.
 **Cost.** Near the limit, a large copy waits for up to two collections, and so does a small request behind it in the same task or
 peer connection. The calls served in these runs fell by at most 3%. A node with under 128 MiB for each core has fewer read tasks; that cost was not measured.
 
-**Tests.** `TestCopiesOfLargeRecordsStayWithinMemoryLimit` in `test/stress` failed 4 of 4 runs without the throttle, at 607 to 729 MiB.
+**The rest.** These peaks were below the limit, but above the 80% of it that the manual states. About 36 MiB of them were pages of the binary,
+which the runtime's limit ignored, and that limit lagged by up to one step of 16 MiB. It now deducts both, and from half of its size on, not 7/8.
+The peak fell from 426 and 429 MiB to 392, 395, 395 and 397. That costs every node about 50 MiB of heap, an eighth of the smallest one's.
 
-**Still open.** These peaks are below the limit, but above the 80% of it that the manual states (`TestKnownBugCopiesOfLargeRecordsExceedCollectorLimit`). About 36 MiB of them are pages of files.
+**Tests.** `TestCopiesOfLargeRecordsStayWithinCollectorLimit` in `test/stress`. Without the throttle, it reached 607 to 729 MiB in 4 runs of 4.

@@ -18,7 +18,6 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // The replies exceed what the transport queues for one peer.
@@ -40,15 +39,8 @@ func TestConcurrentLargeReadsSucceedThroughEveryNode(t *testing.T) {
 	}
 }
 
-func TestCopiesOfLargeRecordsStayWithinMemoryLimit(t *testing.T) { checkCopiesOfLargeRecords(t) }
-
-func TestKnownBugCopiesOfLargeRecordsExceedCollectorLimit(t *testing.T) {
-	peakBytes := checkCopiesOfLargeRecords(t)
-	knownbugs.ExpectFailure(t, "CRASH-18", peakBytes > budget.MinMemoryBytes/5*4, fmt.Sprintf("the peak RSS was %d MiB of 512", peakBytes>>20))
-}
-
 // With more threads than cores, a collection waits for threads that do not run, while the others allocate.
-func checkCopiesOfLargeRecords(t *testing.T) (peakBytes uint64) {
+func TestCopiesOfLargeRecordsStayWithinCollectorLimit(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{
 		NodeCount:     1,
 		Binary:        harness.WrapBinary(t, fmt.Sprint("export GOMAXPROCS=", min(8*runtime.NumCPU(), 64))),
@@ -86,12 +78,11 @@ func checkCopiesOfLargeRecords(t *testing.T) (peakBytes uint64) {
 				}
 			})
 		})
-		peakBytes = getPeakRSSBytes(t, cluster)
+		peakBytes := getPeakRSSBytes(t, cluster)
 		t.Logf("peak RSS %d MiB after %s", peakBytes>>20, name)
-		require.Less(t, peakBytes, uint64(budget.MinMemoryBytes), name)
+		require.Less(t, peakBytes, uint64(budget.MinMemoryBytes/5*4), name)
 		require.GreaterOrEqual(t, servedCount.Load(), int64(minServedCount), name)
 	}
-	return peakBytes
 }
 
 func TestPageEndsAmongDeletedRows(t *testing.T) {

@@ -59,6 +59,9 @@ func FollowAllocation(ctx context.Context) {
 			}
 			if current.mappedBytes+current.releasedBytes > limitBytes/8*7 {
 				pages.withdraw()
+			}
+			// A burst can fill the other half before the next sample.
+			if current.mappedBytes+current.releasedBytes > limitBytes/2 {
 				current.deductForeignMemory(limitBytes)
 			}
 			// Without an idle core, the margin would come out of the first seconds of an overload.

@@ -16,8 +16,8 @@ func SetLimit(limitBytes int64) { debug.SetMemoryLimit(min(limitBytes, debug.Set
 // GetLiveBytes returns the size of the heap that the last collection kept.
 func GetLiveBytes() int64 { return int64(readUsage().liveBytes) }
 
-// deductForeignMemory lowers the runtime's limit by the memory that it does not know
-// of. In a build with cgo, Pebble allocates from the C heap, which keeps what it frees.
+// deductForeignMemory lowers the runtime's limit by one step, and by the memory that it does not know of: the
+// pages of the binary and, in a build with cgo, Pebble's allocations from the C heap, which keeps what it frees.
 func (u usage) deductForeignMemory(limitBytes uint64) {
 	process, err := procfs.Self()
 	if err != nil {
@@ -26,7 +26,7 @@ func (u usage) deductForeignMemory(limitBytes uint64) {
 	status, _ := process.NewStatus() // is zero after an error
 	// The runtime may have grown or shrunk during that reading.
 	knownBytes := max(u.getRuntimeBytes(), readUsage().getRuntimeBytes())
-	foreignBytes := min(max(status.RssAnon, knownBytes)-knownBytes, limitBytes/4)
+	foreignBytes := min(max(status.RssAnon, knownBytes)-knownBytes+status.RssFile+limitStepBytes, limitBytes/4)
 	if next := limitBytes - foreignBytes; max(next, u.limitBytes)-min(next, u.limitBytes) > limitStepBytes {
 		debug.SetMemoryLimit(int64(next))
 	}
