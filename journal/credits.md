@@ -1,0 +1,76 @@
+# Credits between nodes
+
+## Problem
+
+SURGE-1: an on-sale of 60,000 writes/s from 5,000 clients, on a cluster whose other shards were busy, failed over a million requests. The leader received forwards without bound and ahead of its fetches, which yielded: 47% of its CPU went to receiving, and 2.8% to fetches. It refused only after a whole timeout. Clients then probed and repeated ([home-gateways.md](home-gateways.md)), followers campaigned, and relays resent their backlogs.
+
+Every figure here is one run. Rates are applied writes a second.
+
+- *The fleet* is one otherwise idle machine of 32 cores and one disk: 18 nodes of one core, 64 shards at 1,000 writes/s, and 5,000 clients on a shard of 256 MiB, with automation frozen unless stated. Its hosts took up to 0.6 cores.
+- *Local* runs had seven cores of a machine with a load average of 20 to 120, so compare only neighbors.
+
+## The design
+
+A flow is one sender's requests of one class to one shard. Each forward states what its flow has in flight. The reply grants
+
+    in flight x min(2, target / latency) + a share of the node's reserve
+
+where the target is four commit times, 1.5 round trips to the sender, and 10 ms. In flight over latency is the flow's rate, so the grants of a node add up to its rate times its service time, plus the reserve of 512 requests. The leader needs no rate estimator, and a split multiplies nothing. The fields belong to `Forward` and `ForwardReply`, so they can share any frame.
+
+| Option | Why not |
+|---|---|
+| A fixed window for each relay and shard (prototype) | 256 served 21,000/s and 1,024 served 53,000/s, reads included. No constant suits both a fast disk and a long round trip, and children multiply it |
+| One credit for each peer, which the sender divides (on paper) | A stalled shard or a flood of scans holds a fixed part of it, and throttles shards whose leader is idle |
+| Only refusing early (prototype: 43,000/s) | The leader still receives everything, and then the retries |
+| Receiving forwards yields (fleet, with credits, 200 ms) | 13,000/s against 18,000/s. The backlog moves into the sockets, where the shards share it: the transit's p90 rose from 24 to 124 ms |
+
+Placement sizes its relief by the leader's arrivals, which credits would hide. So a forward also counts the requests that its sender holds back.
+
+## Each change's own gain
+
+| Change | Load | Without | With |
+|---|---|---|---|
+| Credits | local, half a core, 50,000/s, clients that probe | 20,000/s, at worst 300; 125,000 unknown; other shards' p99 1.2 s | 29,000/s, at worst 20,000; 1,700 unknown; 0.4 s |
+| Credits | fleet, clients that probe | near zero at 60,000/s offered | 34,000/s at 120,000/s; no election |
+| A long queue refuses forwards | local, 70,000/s through nodes of 7502f6a; the first 8 s | 3,700/s | 10,800/s; 43,000/s if those nodes use credits too |
+| Fetches of credited writes do not yield | fleet, 12,000 callers | 54,000/s; other shards' p99 90 to 130 ms | 66,000/s; 150 to 210 ms |
+| gRPC's readers yield, and late calls are refused early | see [below](#plain-grpc) | | |
+
+**Wrong guess:** that the leader, whose profile showed 80% of a core, idled for lack of credit. Twice the target and reserve gave 48,000/s against 54,000/s. The loss lay in the yields: after each 0.3 ms of fetches, every other shard ran a small round, with its system calls. Credits bound the turn instead.
+
+**Wrong guess:** that a byte should cost what it costs the log, with 1 KiB as a third of a write. A gateway then had only 3 MB in flight to a leader 300 ms away, and `TestBusyShardCutsOverDespiteSlowReplication` paused for 3.6 s. Credit protects the receiver's CPU, so 8 KiB count as one request. That test also showed refusals while the replication window was still growing; they now wait for eight of the slowed round trips. It then missed its limit in 1 of 36 runs, against 2 of 18 before credits.
+
+## The queue in the gateway
+
+It first used the leader's rule, and refused a new request whose expected wait was long. But credit returns in bursts. A queue of 40 ms at the measured rate cannot fill one, which lowers the rate and so the queue. It now refuses its oldest requests, and needs no rate. This was not measured apart from the client's changes.
+
+Equal shares leave the whole backlog of a mild overload with the busiest gateway: 12,000 callers had a p50 of 140 ms and a p99 of 1,000 ms. At a cutover, the first child also took a node's whole initial credit. Flows that wait longer than the others now get more, and a backlog moves to the children in order of arrival. Neither was measured alone. Flows that wait less lose nothing, since those are the quiet shards.
+
+## Short timeouts
+
+Fleet, 120,000/s with 200 ms, 9 s. A write takes 25 ms there before the surge.
+
+| | Rate | Unknown |
+|---|---|---|
+| Fetches yield | 25,000 | 18,829 |
+| And the target is at most a third of the timeout, the leader leaves half of it, and the gateway's wait is an eighth | 10,000 | 2,599 |
+| The same without the yields, and with half the reserve (kept) | 32,000 | 1,133 |
+
+## Plain gRPC
+
+A unary call costs a node about 70 us, and its refusal by the shard most of that. Local, 64 channels to a leader of one core, which served 11,000 to 15,000/s in a closed loop: 80,000/s took its goodput to zero, and its peers closed their connections.
+
+The readers now yield, so the backlog forms in the sockets. The node marks how many bytes the kernel holds and when, and refuses late calls in gRPC's tap handle, before they get a goroutine. That can only return a status, so the manual names the one that means *rejected*.
+
+| Channels | Closed loop | Offered, timeout | Rate |
+|---|---|---|---|
+| 1 | 19,000 | 26,000, 200 ms | 14,000; no unknown |
+| 64 | 15,000 | 26,000, 200 ms; 10 s | 13,000; 12,000 |
+| 2,000 | 9,000 | 20,000, 1 s | 6,000; no unknown |
+| 64 | 15,000 | 60,000, 1 s; the driver fell behind | 3,000 |
+
+**Failed:** the wait in the socket alone. One channel still got nothing, because its backlog lay in the client's buffers. A socket that has not been empty for a timeout is now refused until it is.
+
+## What stayed
+
+Credits replaced the pacing of a backlog's replay. They do not replace the leader's rules for requests that reach it directly: the overload rule, shedding before decoding, and late refusals, each of which has a [measured gain](admission.md#retry-storms). **Failed:** deleting the 200 ms that an unstated timeout counts as. Small writes then waited 2.6 s beside a flood of `SetTTL` on a large value, which suggests that they also do if the flood states a long timeout.
