@@ -41,3 +41,12 @@ func readCached(file vfs.File, buffer []byte, offset int64) (bool, error) {
 		return count == len(buffer), err
 	}
 }
+
+// readDirect bypasses the page cache, unless the file system refuses the flag.
+func readDirect(file vfs.File, buffer []byte, offset int64) (int, error) {
+	if file.Fd() != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+		defer func() { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) }()
+	}
+	return file.ReadAt(buffer, offset)
+}

@@ -132,21 +132,13 @@ func (f *backgroundReader) ReadAt(buffer []byte, offset int64) (count int, err e
 			count += len(part)
 			continue
 		} else if !errors.Is(err, io.EOF) {
-			f.fetchPiece(start, pieceBytes)
-		}
-		// The disk would idle between the pieces of a long read.
-		if len(buffer)-count-len(part) >= pieceBytes {
-			f.fetchPiece(start+int64(len(part)), pieceBytes)
+			f.limiter.admitPiece(pieceBytes, 1)
+			f.lastPiece.Store(&[2]int64{start, start + int64(pieceBytes)})
+			_ = f.Prefetch(start, int64(pieceBytes)) // a hint
 		}
 		var partCount int
 		partCount, err = f.File.ReadAt(part, start)
 		count += partCount
 	}
 	return count, err
-}
-
-func (f *backgroundReader) fetchPiece(start int64, pieceBytes int) {
-	f.limiter.admitPiece(pieceBytes, 1)
-	f.lastPiece.Store(&[2]int64{start, start + int64(pieceBytes)})
-	_ = f.Prefetch(start, int64(pieceBytes)) // a hint
 }

@@ -106,7 +106,8 @@ func (s *Scheduler) IsPageCacheCold() bool {
 // Unwrap implements vfs.FS.
 func (s *Scheduler) Unwrap() vfs.FS { return s.FS }
 
-// Open implements vfs.FS. vfs.RandomReadsOption marks a file that requests read.
+// Open implements vfs.FS. vfs.RandomReadsOption marks a file that requests read,
+// and vfs.SequentialReadsOption one that a single task reads once.
 func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	// The kernel's read-ahead would not be paced.
 	file, err := s.FS.Open(name, vfs.RandomReadsOption)
@@ -115,6 +116,8 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		return nil, err
 	case slices.Contains(options, vfs.RandomReadsOption):
 		return &foregroundReader{File: file, limiter: s.reads}, nil
+	case slices.Contains(options, vfs.SequentialReadsOption):
+		return &sequentialReader{backgroundReader: backgroundReader{File: file, limiter: s.reads}}, nil
 	default:
 		return &backgroundReader{File: file, limiter: s.reads}, nil
 	}

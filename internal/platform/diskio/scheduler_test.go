@@ -99,8 +99,9 @@ func TestReadsReturnWhatWasWrittenWhateverIsCached(t *testing.T) {
 		_ = exec.Command("dd", "if="+path, "iflag=nocache", "count=0").Run()
 		file, err := fs.Open(path, option)
 		require.NoError(t, err)
-		for range 100 {
+		for range 200 {
 			offset, buffer := random.IntN(len(content)), make([]byte, 1+random.IntN(2<<20)>>random.IntN(12))
+			offset &^= random.IntN(2) * (directAlignment - 1)
 			count, err := file.ReadAt(buffer, int64(offset))
 			require.Equal(t, offset+len(buffer) > len(content), errors.Is(err, io.EOF))
 			require.True(t, bytes.Equal(content[offset:min(offset+len(buffer), len(content))], buffer[:count]))

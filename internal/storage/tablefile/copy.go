@@ -30,7 +30,7 @@ func (*Buffer) Abort() {}
 // ReadVerified returns the table at path, which must have byteCount bytes, in buffer if
 // that is large enough. It fails if a block that the rows in span need is damaged.
 func ReadVerified(fs vfs.FS, path string, byteCount int, span keys.Span, buffer []byte) ([]byte, error) {
-	file, err := fs.Open(path)
+	file, err := fs.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,48 @@
+package diskio
+
+import "unsafe"
+
+// directAlignment suits the address, the offset and the size of a direct read on any disk.
+const directAlignment = 4096
+
+// sequentialReader is a backgroundReader for one task that reads a file once. After its first miss it bypasses
+// the page cache: filling that takes four times the CPU of the read, and evicts what requests need.
+type sequentialReader struct {
+	backgroundReader
+	hasMissed bool
+}
+
+func (f *sequentialReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	if (uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))|uintptr(offset))%directAlignment == 0 {
+		if count, err = f.readAligned(buffer[:len(buffer)&^(directAlignment-1)], offset); err != nil {
+			return count, err
+		}
+	}
+	restCount, err := f.backgroundReader.ReadAt(buffer[count:], offset+int64(count))
+	return count + restCount, err
+}
+
+// readAligned leaves the file's last, partial block unread.
+func (f *sequentialReader) readAligned(buffer []byte, offset int64) (count int, err error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	buffer = buffer[:min(int64(len(buffer)), max(info.Size()-offset, 0)&^(directAlignment-1))]
+	for count < len(buffer) && err == nil {
+		// No read is queued behind this one, so one piece would leave the disk idle too often.
+		part, start := buffer[count:min(count+2*f.limiter.getPieceBytes(), len(buffer))], offset+int64(count)
+		if !f.hasMissed {
+			if isCached, _ := readCached(f.File, part, start); isCached { // The next read repeats an error.
+				count += len(part)
+				continue
+			}
+			f.hasMissed = true
+		}
+		f.limiter.admitPiece(len(part), 1)
+		var partCount int
+		partCount, err = readDirect(f.File, part, start)
+		count += partCount
+	}
+	return count, err
+}
