@@ -6,6 +6,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
@@ -17,10 +18,10 @@ type resourceMonitor struct {
 
 // sampleResources runs each signals.SampleInterval.
 func (n *Node) sampleResources() {
-	resources := n.options.GetResourceSignals()
+	resources, logStats := n.options.GetResourceSignals(), n.shared.Log.Stats()
 	n.shared.WriteScheduler.SetLogShare(writepipeline.LogSample{
 		BytesPerSecond: resources.DiskBytesPerSecond, Share: resources.DiskLogShare, Wait: resources.DiskWait,
-		WrittenBytes: int64(n.shared.Log.Stats().WrittenBytes), PendingBytes: n.shared.Log.PendingBytes(),
+		WrittenBytes: int64(logStats.WrittenBytes), PendingBytes: n.shared.Log.PendingBytes(),
 	}, n.shared.Runtime.Elapsed())
 	resources.NetworkWait = n.shared.Peers.GetQueueingDelay()
 	for _, r := range n.replicas.list() {
@@ -31,6 +32,10 @@ func (n *Node) sampleResources() {
 	resources.Saturated = n.resources.detector.AddSample(resources)
 	wasSaturated := n.shared.Host.GetResourceSignals().Saturated != pb.Resource_RESOURCE_UNSPECIFIED
 	n.resources.latest.Store(&resources)
+	n.shared.Snapshots.ObserveForeground(snapshot.Foreground{
+		Delay:          resources.RunQueueDelay + resources.DiskWait + resources.NetworkWait,
+		OperationCount: logStats.SyncDurations.Count + uint64(n.shared.Counters.Reads.Load()),
+	})
 	if !wasSaturated && resources.Saturated != pb.Resource_RESOURCE_UNSPECIFIED {
 		n.directory.NotifyChange()
 	}

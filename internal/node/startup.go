@@ -107,7 +107,6 @@ func (n *Node) Start() (err error) {
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
 		VerifyFile: shared.Engine.VerifyFile, HasSpareSpace: n.replicas.hasSpareSpace, Send: n.sendSnapshotMessage,
-		GetForeground: n.measureForeground,
 	})
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,

@@ -59,9 +59,8 @@ type Options struct {
 	Logger  *slog.Logger
 	FS      vfs.FS
 	Layout  catalog.Layout
-	// BytesPerSecond caps each incoming transfer. Below that, GetForeground of both ends sets the rate.
+	// BytesPerSecond caps each incoming transfer. Below that, the requests at both ends set the rate.
 	BytesPerSecond int64
-	GetForeground  func() Foreground
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
 	// VerifyFile keeps a receiver from installing a damaged table.
 	VerifyFile func(path string, spans []keys.Span) error

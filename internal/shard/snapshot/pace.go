@@ -1,7 +1,7 @@
 package snapshot
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -17,8 +17,9 @@ const (
 	rateDecrease          = 0.7
 
 	// Transfers may raise Foreground.Delay to maxDelayRatio times its earlier value, plus delayTolerance.
-	maxDelayRatio  = 1.5
-	delayTolerance = 500 * time.Microsecond
+	maxDelayRatio       = 1.5
+	delayTolerance      = 500 * time.Microsecond
+	baselineSampleCount = 4
 	// After settleDuration, Foreground.Delay no longer shows the last transfer.
 	settleDuration = 2 * time.Second
 	// A node counts as idle below minOperationsPerSecond.
@@ -33,34 +34,40 @@ type Foreground struct {
 	OperationCount uint64
 }
 
-// delayMonitor compares a node's requests with those before its present series of transfers. It is safe for concurrent use.
+// delayMonitor compares a node's requests with those before its present series of transfers.
 type delayMonitor struct {
-	mu            sync.Mutex
-	baselineDelay time.Duration
-	last          Foreground
-	lastTime      time.Duration
-	hasReading    bool
-	pace          peerpb.SnapshotPace
+	pace atomic.Int32 // a peerpb.SnapshotPace, for any task
+
+	// baselineDelay is a moving average, which stands still until settledTime.
+	baselineDelay, settledTime time.Duration
+	lastOperationCount         uint64
+	lastTime                   time.Duration
 }
 
-// getPace must be called each repeatInterval by every transfer.
-func (m *delayMonitor) getPace(reading Foreground, now time.Duration) peerpb.SnapshotPace {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	switch elapsed := now - m.lastTime; {
-	case !m.hasReading || elapsed > settleDuration:
-		m.baselineDelay, m.pace = reading.Delay, peerpb.SnapshotPace_SNAPSHOT_PACE_UNSPECIFIED
-	case elapsed < repeatInterval/2:
-		return m.pace
-	case float64(reading.OperationCount-m.last.OperationCount) < minOperationsPerSecond*elapsed.Seconds():
-		m.pace = peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED
-	case reading.Delay > time.Duration(maxDelayRatio*float64(m.baselineDelay))+delayTolerance:
-		m.pace = peerpb.SnapshotPace_SNAPSHOT_PACE_SLOWER
-	default:
-		m.pace = peerpb.SnapshotPace_SNAPSHOT_PACE_FASTER
+func (m *delayMonitor) addSample(sample Foreground, hasTransfers bool, now time.Duration) {
+	if hasTransfers {
+		m.settledTime = now + settleDuration
+	} else if now >= m.settledTime {
+		m.baselineDelay += (sample.Delay - m.baselineDelay) / baselineSampleCount
 	}
-	m.last, m.lastTime, m.hasReading = reading, now, true
-	return m.pace
+	pace := peerpb.SnapshotPace_SNAPSHOT_PACE_FASTER
+	if float64(sample.OperationCount-m.lastOperationCount) < minOperationsPerSecond*(now-m.lastTime).Seconds() {
+		pace = peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED
+	} else if sample.Delay > time.Duration(maxDelayRatio*float64(m.baselineDelay))+delayTolerance {
+		pace = peerpb.SnapshotPace_SNAPSHOT_PACE_SLOWER
+	}
+	m.pace.Store(int32(pace))
+	m.lastOperationCount, m.lastTime = sample.OperationCount, now
+}
+
+func (m *delayMonitor) getPace() peerpb.SnapshotPace { return peerpb.SnapshotPace(m.pace.Load()) }
+
+// ObserveForeground must be called about each repeatInterval, by one task at a time.
+func (m *Manager) ObserveForeground(sample Foreground) {
+	m.mu.Lock()
+	hasTransfers := len(m.transfers) > 0
+	m.mu.Unlock()
+	m.delays.addSample(sample, hasTransfers, m.options.Runtime.Elapsed())
 }
 
 // pacer holds the rate of one transfer. The zero value is ready for use.

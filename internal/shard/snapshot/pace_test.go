@@ -19,9 +19,12 @@ func findFinalRate(operationsPerInterval uint64, getDelay func(rate int64) time.
 		if interval == 100 {
 			transfer = pacer{}
 		}
-		pace := monitor.getPace(Foreground{getDelay(rate), interval * operationsPerInterval}, time.Duration(interval)*repeatInterval)
-		transfer.update(pace, peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED, float64(rate))
-		rate = transfer.getRate(4 << 30)
+		hasBegun := interval >= 20
+		monitor.addSample(Foreground{getDelay(rate), interval * operationsPerInterval}, hasBegun, time.Duration(interval)*repeatInterval)
+		if hasBegun {
+			transfer.update(monitor.getPace(), peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED, float64(rate))
+			rate = transfer.getRate(4 << 30)
+		}
 	}
 	return rate
 }
@@ -39,12 +42,13 @@ func TestDelayAtEitherEndSlowsTheTransfer(t *testing.T) {
 	for _, isSenderDelayed := range []bool{false, true} {
 		f := newFixture(t, 1)
 		delayed := map[bool]*Manager{false: f.receiver, true: f.sender}[isSenderDelayed]
-		delayed.options.GetForeground = func() Foreground { return Foreground{f.Elapsed(), uint64(f.Elapsed())} }
 		f.receiver.options.BytesPerSecond = 8 << 20
 		stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 3)}
 		transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
 			func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(error) {})
-		f.RunFor(5 * repeatInterval)
+		f.RunFor(repeatInterval / 2)
+		delayed.ObserveForeground(Foreground{time.Second, 1000})
+		f.RunFor(4 * repeatInterval)
 		require.EqualValues(t, minBytesPerSecond, f.receiver.transfers[transfer.id].end.(*receiver).pacer.getRate(1<<30))
 	}
 }

@@ -83,7 +83,7 @@ func (r *receiver) getName() string      { return catalog.NameStore(r.offer.Shar
 func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
 
 func (r *receiver) repeat() {
-	r.pacer.update(r.senderPace, r.pace, float64(r.intervalBytes)/repeatInterval.Seconds())
+	r.pacer.update(r.senderPace, r.manager.delays.getPace(), float64(r.intervalBytes)/repeatInterval.Seconds())
 	r.intervalBytes = 0
 	if r.isAccepted {
 		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true, AcceptsTables: r.acceptsTables})

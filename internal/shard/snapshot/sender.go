@@ -29,7 +29,9 @@ type sender struct {
 }
 
 // repeat also tells a receiver that is paced or installing that the sender is alive.
-func (s *sender) repeat() { s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: s.pace}) }
+func (s *sender) repeat() {
+	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: s.manager.delays.getPace()})
+}
 
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	switch pull := message.Pull; {

@@ -70,7 +70,6 @@ func (f *fixture) newManager(self ids.NodeID) *Manager {
 		Send:          func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
 		VerifyFile:    func(string, []keys.Span) error { return nil },
 		HasSpareSpace: func(int64) bool { return true },
-		GetForeground: func() Foreground { return Foreground{} },
 		CheckOffer:    func(*peerpb.SnapshotOffer) error { return nil },
 		Install: func(_ ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
 			if f.installErr == nil {

@@ -27,7 +27,6 @@ type Transfer struct {
 	// firstChunks holds the index of each file's first chunk, then the chunk count.
 	firstChunks     []uint64
 	silentIntervals int
-	pace            peerpb.SnapshotPace // of this end
 	// isBusy is set while a step of the stream, a verification or an installation runs off the queue.
 	isBusy     bool
 	isFinished bool
@@ -71,7 +70,6 @@ func (t *Transfer) tick() {
 		t.finish(errTimeout)
 		return
 	}
-	t.pace = t.manager.delays.getPace(t.GetForeground(), t.Runtime.Elapsed())
 	t.end.repeat()
 	t.Runtime.After(repeatInterval, func() { t.post(t.tick) })
 }
