@@ -16,8 +16,10 @@ The last load is below `MinSaturatingCost`, so placement by design takes its nod
 check found a lost or repeated write. The sell-out needs cores of their own for nine nodes, which were not available. On three
 shared cores it was plain overload: of 365,889 failures, the driver never sent 358,906.
 
-No fix was made. Faster relief would shorten the overload.
+**Cause and fix.** The first seconds of a relief took most of the saturated cores for snapshots, and the overloaded
+leader kept receiving its excess. [busy-cluster-relief.md](busy-cluster-relief.md) has the measurements and the changes.
 
-**Test.** `TestReliefOfMildOverloadFailsNoWrite` is the second row.
-
-`TestKnownBugReliefOfMildOverloadFailsWrite` is the third row, and needs `-relief-seeds 20`. It stops at the first failed write, which was a rejection in seed 4.
+**Test.** `TestReliefOfMildOverloadFailsNoWrite` is the second and third rows. The third had a rejection in seed 4. With credits,
+the client without probes and the new relief, seeds 1 to 20 failed no write in 30 s; we did not separate those three changes.
+A saturated network still takes 12 to 17 s to relieve: two leaders in turn count as slow, so the third leads every child.
+The runs on separate machines were not repeated.

@@ -98,14 +98,19 @@ func TestMildOverloadFailsOnlyItsExcessAndEnds(t *testing.T) {
 func TestReliefOfMildOverloadFailsNoWrite(t *testing.T) {
 	const byteRate = surgeByteRate / 1.1
 	runScenarios(t, map[string]Capacity{
-		"CPU": {CPUBytesPerSecond: 3 * byteRate}, "disk": {DiskBytesPerSecond: 2 * byteRate},
+		"CPU": {CPUBytesPerSecond: 3 * byteRate}, "disk": {DiskBytesPerSecond: 2 * byteRate}, "network": {NetworkBytesPerSecond: 2 * byteRate},
 	}, func(s *scenario, capacity Capacity) {
+		timeout := 20 * time.Second
+		if capacity.NetworkBytesPerSecond > 0 { // The first leader counts as slow, and the moves share the saturated links.
+			timeout = 30 * time.Second
+		}
 		s.SetAutomation(true)
 		limits, load := s.SetCapacity(capacity), s.startSteadyLoad(surgeRate)
 		defer limits.Release()
 		s.True(s.RunUntil(func() bool {
+			s.forgetPackets()
 			return s.Elapsed() > load.slowTime+5*time.Second && s.FindRoute(leftKey).Shard.Id != s.parentID
-		}, 20*time.Second), "no relief")
+		}, timeout), "no relief")
 		s.requireOnlyAppliedWrites(load)
 	}, withNodeCount(9), withLargeFiles, withUniformDisks, withNodeOptions(func(o *node.Options) { o.Config.LogRetainBytes = 8 << 20 }))
 }
