@@ -49,6 +49,19 @@ func TestSurgeBehindGatewaysIsRelievedWithinASecond(t *testing.T) {
 	}, withNodeCount(6), withUniformDisks)
 }
 
+func TestLoadShowsTheWholeSurgeBeforeALoadWindowHasPassed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const baseRate, surgeRate = 800, 8000
+		base := s.startSurge(baseRate, time.Second)
+		s.RunFor(2 * signals.LoadWindow)
+		base.isStopped = true
+		load := s.startSurge(surgeRate, time.Second)
+		s.RunFor(3 * signals.SampleInterval)
+		s.InEpsilon(surgeRate, s.getLeaderStatus(s.leader, s.parentID).Load.WritesPerSecond, 0.15)
+		s.stopSurge(load)
+	}, withUniformDisks)
+}
+
 func TestBulkLoadCausesNoRelief(t *testing.T) {
 	const callerCount, recordCount, byteRate = 8, 8, 4 << 20
 	runScenarios(t, map[string]Capacity{

@@ -74,6 +74,8 @@ type Node struct {
 	hasFailedTransfer bool
 	// isLagging means that it has long been behind in every busy shard that it follows.
 	isLagging bool
+	// isInCutover means that its work is not known, because a shard has split, and not all children have reported.
+	isInCutover bool
 }
 
 // isAvailable reports whether n may take replicas and leaders.
@@ -113,6 +115,8 @@ type Shard struct {
 	maySplit bool
 	// isNewChild means that splitHistory still has an ancestor.
 	isNewChild bool
+	// mayHaveBacklog holds for drainDuration after the split that made the shard.
+	mayHaveBacklog bool
 	// pinned exempts the shard from everything but a scatter and mandatory repair.
 	pinned bool
 	// vacated lists nodes to which relief and balance must not return the shard yet.

@@ -70,7 +70,7 @@ func (p *planner) relieve() {
 		r.shedLeaders(n)
 		slices.SortStableFunc(n.shards, func(a, b *shard) int { return cmp.Compare(n.getDensity(b), n.getDensity(a)) })
 	}
-	overloaded = slices.DeleteFunc(overloaded, (*node).awaitsSplit)
+	overloaded = slices.DeleteFunc(overloaded, func(n *node) bool { return n.awaitsSplit() || n.isDrainingBacklog() })
 	// The replica that leads takes the most work with it, and each shard has only one.
 	r.shedReplicas(slices.Clone(overloaded), true)
 	r.shedReplicas(overloaded, false)
@@ -124,7 +124,7 @@ func (r *reliefRound) getExcess(n *node) float64 {
 func (n *node) canTakeWork() bool {
 	const maxForeignUtilization = 0.8
 	return n.isAvailable() && n.isHealthy() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
-		(n.leavingCount == 0 || !n.isOverloaded()) &&
+		(n.leavingCount == 0 || !n.isOverloaded()) && !n.awaitsSplit() &&
 		!signals.LacksCores(n.Load.GetCoreUtilization(), time.Duration(n.Load.GetCpuWaitSeconds()*float64(time.Second))) &&
 		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
 }
@@ -147,7 +147,7 @@ func (r *reliefRound) shedLeaders(from *node) {
 			continue
 		}
 		to := s.findLeaderTarget(d.compareTargets)
-		if to != nil && to.canTakeWork() && !to.awaitsSplit() && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
+		if to != nil && to.canTakeWork() && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
 			d.isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}

@@ -165,7 +165,7 @@ func TestSplitThatHasNotHelpedIsHardlyRepeated(t *testing.T) {
 
 func TestChildrenMoveWithTheirLeadersBeforeTheirLoadsAreMeasured(t *testing.T) {
 	m := newModel(9)
-	m.addShard(150_000, 1, 2, 3)
+	m.addShard(250_000, 1, 2, 3)
 	m.run(t, roundInterval)
 	record := &pb.Split{ParentId: 2}
 	for index, s := range m.Shards {
@@ -316,6 +316,31 @@ func TestOtherLeadershipsLeaveWithoutWaitingForTheSplit(t *testing.T) {
 	actions := m.decide()
 	require.Equal(t, SplitShard, actions[0].Kind)
 	require.Equal(t, []Action{{Kind: TransferLeader, Shard: 3, From: 1, To: 4, Reason: ReasonCPU}}, actions[1:])
+}
+
+func TestMovesWaitForTheBacklogIfTheSplitSuffices(t *testing.T) {
+	m := newModel(9)
+	m.addShard(150_000, 1, 2, 3)
+	require.Equal(t, 1, countActions(m.run(t, roundInterval), SplitShard))
+	require.Empty(t, m.run(t, drainDuration-roundInterval))
+	require.Positive(t, countActions(m.run(t, time.Second), MoveReplica))
+}
+
+func TestNodeWhoseChildrenHaveNotReportedGetsNoWork(t *testing.T) {
+	m := newModel(6)
+	m.addShard(150_000, 1, 2, 3)
+	m.addShard(0, 4, 1, 2)
+	m.addShard(0, 4, 1, 2)
+	require.Equal(t, 1, countActions(m.decide(), SplitShard))
+	m.Shards[1].Load.WritesPerSecond, m.Shards[2].Load.WritesPerSecond = 50_000, 50_000
+	m.Shards[1].Load.DiskBytes, m.Shards[2].Load.DiskBytes = 0, 0
+	cluster := m.observe()
+	cluster.Shards[0].Leader = 0
+	actions := m.controller.Decide(m.now+roundInterval, cluster)
+	require.NotEmpty(t, actions)
+	for _, action := range actions {
+		require.Greater(t, action.To, ids.NodeID(4), action)
+	}
 }
 
 func TestSaturatedNodeSendsOneSnapshotForEachCore(t *testing.T) {

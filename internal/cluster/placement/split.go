@@ -34,9 +34,16 @@ func (s *shard) isSplitting() bool { return s.Splitting || s.hasInFlight(SplitSh
 
 // awaitsSplit reports whether a running split is about to change much of an overloaded node's work.
 func (n *node) awaitsSplit() bool {
-	return n.overload != nil && slices.ContainsFunc(n.shards, func(s *shard) bool {
+	return n.isInCutover || n.overload != nil && slices.ContainsFunc(n.shards, func(s *shard) bool {
 		return s.isSplitting() && s.getWorkOn(n)[n.overload.dimension] > n.work[n.overload.dimension]/2
 	})
+}
+
+// isDrainingBacklog reports whether a split has just brought the overloaded node within the capacity of its
+// cores. Moves would then only add headroom, and their snapshots would prolong the backlog.
+func (n *node) isDrainingBacklog() bool {
+	return n.overload.resource == pb.Resource_RESOURCE_CPU && n.work[requestCost] <= n.overload.capacity &&
+		slices.ContainsFunc(n.shards, func(s *shard) bool { return s.mayHaveBacklog })
 }
 
 // splitStepBoundShards gives each voter a child to lead. That needs no other node.

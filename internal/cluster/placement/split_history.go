@@ -21,6 +21,8 @@ const (
 	// their saturation has ended. Until then, the delay is at least unprovenSplitDelay.
 	minGain            = 1.2
 	unprovenSplitDelay = 30 * time.Second
+	// Children that can serve their demand work off the parent's backlog within about drainDuration.
+	drainDuration = 3 * time.Second
 )
 
 // splitRecord is a recent automatic split.
@@ -101,6 +103,11 @@ func observeSplit(now time.Duration, cluster *Cluster, record *splitRecord) {
 		if record.saturatedTime = now; parent.Splitting || parent.Leader == 0 {
 			record.endTime = now
 		}
+		for _, replica := range parent.Replicas {
+			if n := cluster.findNode(replica.NodeID()); n != nil && parent.Leader == 0 && !parent.isStalled {
+				n.isInCutover = true
+			}
+		}
 		if signals.GetLeaderCost(parent.Load) > signals.GetLeaderCost(record.parentLoad) {
 			record.parentLoad = parent.Load
 		}
@@ -142,6 +149,7 @@ func (c *Controller) updateSplits(now time.Duration, cluster *Cluster) {
 			splitTime = max(splitTime, ancestor.endTime+ancestor.delay)
 		} else if ancestor != nil {
 			s.isNewChild, splitTime = true, max(splitTime, ancestor.getNextSplitTime())
+			s.mayHaveBacklog = now < ancestor.endTime+drainDuration
 		}
 		s.maySplit = now >= splitTime
 	}

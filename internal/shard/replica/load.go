@@ -20,7 +20,10 @@ const (
 	minWindowRequests = 100
 	maxLoadWindow     = 2 * signals.SampleInterval
 	recentWindowCount = int(signals.LoadWindow / signals.SampleInterval)
-	hotSpotCount      = 5
+	// Once demand has grown by surgeFactor, the mean restarts with the next whole window. Relief
+	// may begin within a LoadWindow, and takes the served rate as the node's capacity.
+	surgeFactor  = 4
+	hotSpotCount = 5
 	// peakRateHalfLife spans several windows.
 	peakRateHalfLife = time.Second
 	// abortCooldown separates an aborted split from the next split by size.
@@ -43,6 +46,10 @@ type loadWindow struct {
 
 func newLoadWindow(start time.Duration) loadWindow {
 	return loadWindow{start: start, minReadWait: math.MaxInt64, minWriteWait: math.MaxInt64}
+}
+
+func (w *loadWindow) getDemandRate() float64 {
+	return float64(max(w.arrivalCount+w.withheldCount, 0)) / w.seconds
 }
 
 // loadMonitor measures a leader's load, for placement to decide on, and splits the shard when it is too large.
@@ -123,7 +130,7 @@ func getMeanLoad(windows []loadWindow) *pb.ShardLoad {
 		load.ReadsPerSecond += float64(w.readCount) / seconds
 		load.ReadBytesPerSecond += float64(w.readBytes) / seconds
 		load.RejectionsPerSecond += float64(w.rejectionCount) / seconds
-		load.ArrivalsPerSecond += float64(max(w.arrivalCount+w.withheldCount, 0)) / seconds
+		load.ArrivalsPerSecond += w.getDemandRate() * w.seconds / seconds
 	}
 	return load
 }
@@ -153,6 +160,9 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	}
 	m.sampler.Adjust(float64(w.observedCost)/seconds, l.now)
 	w.seconds = seconds
+	if count := len(m.recentWindows); count > 1 && m.recentWindows[count-1].getDemandRate() > surgeFactor*m.recentWindows[0].getDemandRate() {
+		m.recentWindows = m.recentWindows[:0]
+	}
 	m.recentWindows = append(slices.Delete(m.recentWindows, 0, max(len(m.recentWindows)+1-recentWindowCount, 0)), w)
 	wasSaturated := m.load.GetSaturated()
 	m.load = getMeanLoad(m.recentWindows)
