@@ -31,11 +31,13 @@ func (e *Evaluator) checkTxnLocks(write *Write, reservations map[int]*statepb.Tx
 	return blockers.NewFailure()
 }
 
-// refuseLockedLoad tests only the first record. A later lock ends the load's prefix; see beginLoad.
+// refuseLockedLoad refuses a load whose first record is locked. A later lock ends the load's prefix; see beginLoad.
 func (e *Evaluator) refuseLockedLoad(load *pb.LoadRequest, response *pb.Response) bool {
 	var blockers txntable.Blockers
-	if records := load.ListRecords(); len(records) > 0 {
-		e.txns.AddWriteBlockers(&blockers, records[0].Key)
+	for _, loaded := range load.ListRecords() {
+		if e.txns.AddWriteBlockers(&blockers, loaded.Key); len(blockers) == 0 || blockers.IsSufficient(e.entry.LogTime) {
+			break
+		}
 	}
 	if len(blockers) > 0 {
 		setRejection(blockers.NewFailure(), response)
@@ -69,10 +71,11 @@ func (r *Reader) trimLockedKeys(userKeys [][]byte) ([][]byte, error) {
 	partitionIndex, isSorted := 0, slices.IsSortedFunc(userKeys, bytes.Compare)
 	for index, key := range userKeys {
 		if isSorted && !bytes.Equal(keys.Partition(key), keys.Partition(userKeys[partitionIndex])) {
-			if len(blockers) > 0 {
+			if len(blockers) == 0 {
+				partitionIndex = index
+			} else if blockers.IsSufficient(r.LogTime) {
 				break
 			}
-			partitionIndex = index
 		}
 		if r.Locks.AddReadBlockers(&blockers, key, r.LogTime); len(blockers) > 0 && partitionIndex > 0 {
 			return userKeys[:partitionIndex], nil

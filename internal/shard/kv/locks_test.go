@@ -154,3 +154,25 @@ func TestBatchGetAndLoadHandlePrefixBeforeLock(t *testing.T) {
 	load.Records = load.Records[2:]
 	require.True(t, s.executeRequest(&pb.Request{Load: load}).Failure.IsLocked())
 }
+
+// A dead coordinator leaves many intents, and the resolution of each takes two commits.
+func TestRequestBehindOverdueLockNamesLaterLocksToo(t *testing.T) {
+	s, get, load := newTestShard(t), &pb.BatchGetRequest{}, &pb.LoadRequest{}
+	for _, key := range []string{"a", "b", "c"} {
+		s.prepareTxn(newIncrement(key, 1))
+		get.Keys, load.Records = append(get.Keys, []byte(key)), append(load.Records, &pb.Record{Key: []byte(key)})
+	}
+	s.prepareTxn(newIncrement("d", 1))
+	for _, expectedCount := range []int{1, 3} {
+		require.Len(t, s.executeRequest(&pb.Request{Load: load}).Failure.GetLockHolders(), expectedCount)
+		for _, request := range []*pb.Request{{Get: get}, {Scan: &pb.ScanRequest{Start: []byte("a"), End: []byte("d")}}} {
+			response, err := s.newLockingReader().Read(request)
+			require.NoError(t, err)
+			require.Len(t, response.Failure.GetLockHolders(), expectedCount)
+		}
+		s.now = s.now.Add(time.Second)
+	}
+	page, err := s.newLockingReader().Read(&pb.Request{Scan: &pb.ScanRequest{}})
+	require.NoError(t, err)
+	require.Equal(t, "a", string(page.NextStart))
+}

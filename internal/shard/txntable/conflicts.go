@@ -3,6 +3,7 @@ package txntable
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -10,8 +11,12 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
-// maxBlockerCount bounds the intents that one request waits for at a time.
-const maxBlockerCount = 64
+const (
+	// maxBlockerCount bounds the intents that one request waits for at a time.
+	maxBlockerCount = 64
+	// An intent of overdueAge in log time has probably lost its coordinator.
+	overdueAge = 500 * time.Millisecond
+)
 
 // Blockers lists, without duplicates, some of the intents whose locks a request has met.
 type Blockers []*statepb.TxnIntent
@@ -21,6 +26,12 @@ func (b *Blockers) addIntent(intent *statepb.TxnIntent) (hasRoom bool) {
 		*b = append(*b, intent)
 	}
 	return len(*b) < maxBlockerCount
+}
+
+// IsSufficient reports whether a request for many partitions need not look for the locks of later ones.
+// Behind an overdue intent it must, so that all those of a dead coordinator are resolved in parallel.
+func (b Blockers) IsSufficient(logTime ids.Timestamp) bool {
+	return len(b) > 0 && logTime.Sub(ids.Timestamp(b[0].LogTimeMicros)) < overdueAge
 }
 
 // NewFailure returns nil if b is empty.
@@ -73,16 +84,18 @@ func (t *Table) AddReadBlockers(blockers *Blockers, key []byte, logTime ids.Time
 	})
 }
 
-// FindScanBlockers returns the first partition in which keyRange cannot be read at logTime, and its intents that cause this.
+// FindScanBlockers returns the first partition in which keyRange cannot be read at logTime, and the intents to wait for.
 func (t *Table) FindScanBlockers(keyRange keys.Range, logTime ids.Timestamp) (partition []byte, blockers Blockers) {
 	t.VisitLocks(keyRange.Start, func(lock HeldLock) bool {
-		if !keyRange.Contains(lock.Key) || partition != nil && !bytes.Equal(keys.Partition(lock.Key), partition) {
+		if !keyRange.Contains(lock.Key) || blockers.IsSufficient(logTime) && !bytes.Equal(keys.Partition(lock.Key), partition) {
 			return false
 		}
 		if !lock.blocksRead(logTime) {
 			return true
 		}
-		partition = keys.Partition(lock.Key)
+		if partition == nil {
+			partition = keys.Partition(lock.Key)
+		}
 		return blockers.addIntent(lock.Intent)
 	})
 	return partition, blockers
