@@ -25,6 +25,8 @@ type Hooks struct {
 	OnDurable func(Mark)
 	// OnCorruption reports that the store's own files are damaged, or stay unreadable.
 	OnCorruption func(error)
+	// OnExpiredSpan reports a span whose expired rows slow scans. See CompactSweptSpan.
+	OnExpiredSpan func(keys.Span)
 }
 
 // Store holds one replica's rows. Apply, NeedsSeal, Seal, Export and Freeze
@@ -42,6 +44,7 @@ type Store struct {
 	cacheGate rowcache.Gate
 	sampler   rowSampler
 	garbage   garbageCollector
+	scanned   scannedGarbage
 
 	mu          sync.Mutex
 	mark        Mark
@@ -75,7 +78,7 @@ type sealedTables = writebuffer.Sealed[seal]
 // first flush of a split's child.
 func (s *Store) SetHooks(hooks Hooks) {
 	s.mu.Lock()
-	s.onDurable = hooks.OnDurable
+	s.onDurable, s.scanned.onExpiredSpan = hooks.OnDurable, hooks.OnExpiredSpan
 	hasFlushed, mark := s.inherited && !s.isPendingLocked(), s.durable
 	s.mu.Unlock()
 	s.engine.options.Runtime.Go(s.renewIndex)

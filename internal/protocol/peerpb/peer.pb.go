@@ -130,7 +130,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // In the order of an attempt.
@@ -190,7 +190,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -560,7 +560,8 @@ type ReplicaMessage struct {
 	// On an append, the entry that precedes its entries. On votes and recovery messages, the sender's last entry.
 	EntryChecksum *EntryChecksum `protobuf:"bytes,100,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
 	// The sender dropped a message, because its own entry, in entry_checksum, has other data.
-	IsConflict    bool `protobuf:"varint,101,opt,name=is_conflict,json=isConflict,proto3" json:"is_conflict,omitempty"`
+	IsConflict    bool         `protobuf:"varint,101,opt,name=is_conflict,json=isConflict,proto3" json:"is_conflict,omitempty"`
+	SweepReport   *SweepReport `protobuf:"bytes,120,opt,name=sweep_report,json=sweepReport,proto3" json:"sweep_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +708,85 @@ func (x *ReplicaMessage) GetIsConflict() bool {
 	return false
 }
 
+func (x *ReplicaMessage) GetSweepReport() *SweepReport {
+	if x != nil {
+		return x.SweepReport
+	}
+	return nil
+}
+
+// SweepReport lets a follower continue the leader's sweeps of expired rows, should it become the leader.
+type SweepReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the running sweep continues. Empty if none is running.
+	NextStoreKey []byte `protobuf:"bytes,1,opt,name=next_store_key,json=nextStoreKey,proto3" json:"next_store_key,omitempty"`
+	// The next sweep is due once wait_seconds reaches interval_seconds.
+	WaitSeconds     uint32 `protobuf:"varint,2,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"`
+	IntervalSeconds uint32 `protobuf:"varint,3,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	// An estimate of the rows that have expired since the last sweep began.
+	ExpiredBytes  int64 `protobuf:"varint,4,opt,name=expired_bytes,json=expiredBytes,proto3" json:"expired_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepReport) Reset() {
+	*x = SweepReport{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepReport) ProtoMessage() {}
+
+func (x *SweepReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepReport.ProtoReflect.Descriptor instead.
+func (*SweepReport) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SweepReport) GetNextStoreKey() []byte {
+	if x != nil {
+		return x.NextStoreKey
+	}
+	return nil
+}
+
+func (x *SweepReport) GetWaitSeconds() uint32 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
+}
+
+func (x *SweepReport) GetIntervalSeconds() uint32 {
+	if x != nil {
+		return x.IntervalSeconds
+	}
+	return 0
+}
+
+func (x *SweepReport) GetExpiredBytes() int64 {
+	if x != nil {
+		return x.ExpiredBytes
+	}
+	return 0
+}
+
 // EntryChecksum tells apart two entries with the same term and index.
 type EntryChecksum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -721,7 +801,7 @@ type EntryChecksum struct {
 
 func (x *EntryChecksum) Reset() {
 	*x = EntryChecksum{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +813,7 @@ func (x *EntryChecksum) String() string {
 func (*EntryChecksum) ProtoMessage() {}
 
 func (x *EntryChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +826,7 @@ func (x *EntryChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryChecksum.ProtoReflect.Descriptor instead.
 func (*EntryChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryChecksum) GetTerm() uint64 {
@@ -790,7 +870,7 @@ type WatchRenewal struct {
 
 func (x *WatchRenewal) Reset() {
 	*x = WatchRenewal{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +882,7 @@ func (x *WatchRenewal) String() string {
 func (*WatchRenewal) ProtoMessage() {}
 
 func (x *WatchRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +895,7 @@ func (x *WatchRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRenewal.ProtoReflect.Descriptor instead.
 func (*WatchRenewal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchRenewal) GetAddsRange() bool {
@@ -849,7 +929,7 @@ type ReadIndexQuery struct {
 
 func (x *ReadIndexQuery) Reset() {
 	*x = ReadIndexQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +941,7 @@ func (x *ReadIndexQuery) String() string {
 func (*ReadIndexQuery) ProtoMessage() {}
 
 func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +954,7 @@ func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexQuery.ProtoReflect.Descriptor instead.
 func (*ReadIndexQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadIndexQuery) GetId() uint64 {
@@ -898,7 +978,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +990,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1003,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadIndexReply) GetId() uint64 {
@@ -965,7 +1045,7 @@ type CommitHint struct {
 
 func (x *CommitHint) Reset() {
 	*x = CommitHint{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1057,7 @@ func (x *CommitHint) String() string {
 func (*CommitHint) ProtoMessage() {}
 
 func (x *CommitHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1070,7 @@ func (x *CommitHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHint.ProtoReflect.Descriptor instead.
 func (*CommitHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitHint) GetTerm() uint64 {
@@ -1038,7 +1118,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1130,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1143,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1191,7 +1271,7 @@ type MemberHold struct {
 
 func (x *MemberHold) Reset() {
 	*x = MemberHold{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1283,7 @@ func (x *MemberHold) String() string {
 func (*MemberHold) ProtoMessage() {}
 
 func (x *MemberHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1296,7 @@ func (x *MemberHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberHold.ProtoReflect.Descriptor instead.
 func (*MemberHold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberHold) GetReplicaId() uint64 {
@@ -1252,7 +1332,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1344,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1357,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1320,7 +1400,7 @@ type SplitReport struct {
 
 func (x *SplitReport) Reset() {
 	*x = SplitReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1412,7 @@ func (x *SplitReport) String() string {
 func (*SplitReport) ProtoMessage() {}
 
 func (x *SplitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1425,7 @@ func (x *SplitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReport.ProtoReflect.Descriptor instead.
 func (*SplitReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitReport) GetSplitId() uint64 {
@@ -1380,7 +1460,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1472,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1485,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -1442,7 +1522,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1534,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1547,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1539,7 +1619,7 @@ type DescriptorExchange struct {
 
 func (x *DescriptorExchange) Reset() {
 	*x = DescriptorExchange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1631,7 @@ func (x *DescriptorExchange) String() string {
 func (*DescriptorExchange) ProtoMessage() {}
 
 func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1644,7 @@ func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
 func (*DescriptorExchange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescriptorExchange) GetShardId() uint64 {
@@ -1599,7 +1679,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1691,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1704,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Wake) GetResignedTerm() uint64 {
@@ -1644,7 +1724,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1736,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1749,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -1716,7 +1796,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1808,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1821,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1873,7 +1953,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1965,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1978,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -1963,7 +2043,7 @@ type LinkSample struct {
 
 func (x *LinkSample) Reset() {
 	*x = LinkSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2055,7 @@ func (x *LinkSample) String() string {
 func (*LinkSample) ProtoMessage() {}
 
 func (x *LinkSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2068,7 @@ func (x *LinkSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
 func (*LinkSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkSample) GetNodeId() uint64 {
@@ -2072,7 +2152,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2164,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2177,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -2202,7 +2282,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2294,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2307,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -2292,7 +2372,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2384,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2397,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -2355,7 +2435,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2447,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2460,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -2529,7 +2609,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2621,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2634,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -2577,7 +2657,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2669,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2682,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2661,7 +2741,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2753,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2766,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -2747,7 +2827,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2839,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2852,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -2865,7 +2945,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2957,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2970,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -2986,7 +3066,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3078,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3091,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -3059,7 +3139,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3151,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3164,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -3113,7 +3193,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3205,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3218,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -3172,7 +3252,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3264,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3277,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -3230,7 +3310,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3322,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3335,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -3332,7 +3412,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3424,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3437,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3422,7 +3502,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\x8e\a\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xcf\a\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3442,7 +3522,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\rwatch_renewal\x18H \x01(\v2\x1d.splitkv.peer.v1.WatchRenewalR\fwatchRenewal\x12E\n" +
 	"\x0eentry_checksum\x18d \x01(\v2\x1e.splitkv.peer.v1.EntryChecksumR\rentryChecksum\x12\x1f\n" +
 	"\vis_conflict\x18e \x01(\bR\n" +
-	"isConflict\"x\n" +
+	"isConflict\x12?\n" +
+	"\fsweep_report\x18x \x01(\v2\x1c.splitkv.peer.v1.SweepReportR\vsweepReport\"\xa6\x01\n" +
+	"\vSweepReport\x12$\n" +
+	"\x0enext_store_key\x18\x01 \x01(\fR\fnextStoreKey\x12!\n" +
+	"\fwait_seconds\x18\x02 \x01(\rR\vwaitSeconds\x12)\n" +
+	"\x10interval_seconds\x18\x03 \x01(\rR\x0fintervalSeconds\x12#\n" +
+	"\rexpired_bytes\x18\x04 \x01(\x03R\fexpiredBytes\"x\n" +
 	"\rEntryChecksum\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -3715,7 +3801,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(SnapshotPace)(0),             // 0: splitkv.peer.v1.SnapshotPace
 	(Absence_Reason)(0),           // 1: splitkv.peer.v1.Absence.Reason
@@ -3724,113 +3810,115 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*MemberEpoch)(nil),           // 4: splitkv.peer.v1.MemberEpoch
 	(*MessageBatch)(nil),          // 5: splitkv.peer.v1.MessageBatch
 	(*ReplicaMessage)(nil),        // 6: splitkv.peer.v1.ReplicaMessage
-	(*EntryChecksum)(nil),         // 7: splitkv.peer.v1.EntryChecksum
-	(*WatchRenewal)(nil),          // 8: splitkv.peer.v1.WatchRenewal
-	(*ReadIndexQuery)(nil),        // 9: splitkv.peer.v1.ReadIndexQuery
-	(*ReadIndexReply)(nil),        // 10: splitkv.peer.v1.ReadIndexReply
-	(*CommitHint)(nil),            // 11: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 12: splitkv.peer.v1.Raft
-	(*MemberHold)(nil),            // 13: splitkv.peer.v1.MemberHold
-	(*Entry)(nil),                 // 14: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 15: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 16: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 17: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 18: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 19: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 20: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 21: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 22: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 23: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 24: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 25: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 26: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 27: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 28: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 29: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 30: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 31: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 32: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 33: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 34: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 35: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 36: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 37: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 38: splitkv.peer.v1.TxnCommit
-	(*WatchQuery)(nil),            // 39: splitkv.peer.v1.WatchQuery
-	(*WatchReply)(nil),            // 40: splitkv.peer.v1.WatchReply
-	(*v1.SplitProgress)(nil),      // 41: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 42: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 43: splitkv.v1.Request
-	(*v1.Response)(nil),           // 44: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 45: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 46: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 47: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 48: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 49: splitkv.v1.GetNodeResponse
+	(*SweepReport)(nil),           // 7: splitkv.peer.v1.SweepReport
+	(*EntryChecksum)(nil),         // 8: splitkv.peer.v1.EntryChecksum
+	(*WatchRenewal)(nil),          // 9: splitkv.peer.v1.WatchRenewal
+	(*ReadIndexQuery)(nil),        // 10: splitkv.peer.v1.ReadIndexQuery
+	(*ReadIndexReply)(nil),        // 11: splitkv.peer.v1.ReadIndexReply
+	(*CommitHint)(nil),            // 12: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 13: splitkv.peer.v1.Raft
+	(*MemberHold)(nil),            // 14: splitkv.peer.v1.MemberHold
+	(*Entry)(nil),                 // 15: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 16: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 17: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 18: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 19: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 20: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 21: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 22: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 23: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 24: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 25: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 26: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 27: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 28: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 29: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 30: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 31: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 32: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 33: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 34: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 35: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 36: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 37: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 38: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 39: splitkv.peer.v1.TxnCommit
+	(*WatchQuery)(nil),            // 40: splitkv.peer.v1.WatchQuery
+	(*WatchReply)(nil),            // 41: splitkv.peer.v1.WatchReply
+	(*v1.SplitProgress)(nil),      // 42: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 43: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 44: splitkv.v1.Request
+	(*v1.Response)(nil),           // 45: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 46: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 47: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 48: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 49: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 50: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	4,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
-	21, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	22, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
 	6,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	21, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	18, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	18, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	37, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	24, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	25, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	39, // 9: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
-	40, // 10: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
-	31, // 11: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	22, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	19, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	19, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	38, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	25, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	26, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	40, // 9: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
+	41, // 10: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
+	32, // 11: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	3,  // 12: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	12, // 13: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	15, // 14: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	16, // 15: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	17, // 16: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	20, // 17: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	33, // 18: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	19, // 19: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	11, // 20: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	9,  // 21: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
-	10, // 22: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
-	8,  // 23: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
-	7,  // 24: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	14, // 25: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	13, // 26: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	41, // 27: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	42, // 28: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	42, // 29: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	42, // 30: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	1,  // 31: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	22, // 32: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	23, // 33: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	43, // 34: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	27, // 35: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	26, // 36: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	44, // 37: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	30, // 38: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	26, // 39: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	28, // 40: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	45, // 41: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	29, // 42: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	46, // 43: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	47, // 44: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	48, // 45: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	49, // 46: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	32, // 47: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	35, // 48: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	35, // 49: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	36, // 50: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	0,  // 51: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
-	42, // 52: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	34, // 53: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	2,  // 54: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	47, // 55: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	38, // 56: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	13, // 13: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	16, // 14: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	17, // 15: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	18, // 16: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	21, // 17: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	34, // 18: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	20, // 19: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	12, // 20: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	10, // 21: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	11, // 22: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	9,  // 23: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
+	8,  // 24: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	7,  // 25: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
+	15, // 26: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	14, // 27: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	42, // 28: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	43, // 29: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	43, // 30: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	43, // 31: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	1,  // 32: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	23, // 33: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	24, // 34: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	44, // 35: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	28, // 36: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	27, // 37: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	45, // 38: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	31, // 39: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	27, // 40: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	29, // 41: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	46, // 42: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	30, // 43: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	47, // 44: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	48, // 45: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	49, // 46: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	50, // 47: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	33, // 48: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	36, // 49: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	36, // 50: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	37, // 51: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	0,  // 52: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
+	43, // 53: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	35, // 54: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	2,  // 55: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	48, // 56: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	39, // 57: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3839,7 +3927,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		return
 	}
 	file_internal_protocol_peerpb_watch_proto_init()
-	file_internal_protocol_peerpb_peer_proto_msgTypes[24].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[25].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -3855,7 +3943,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

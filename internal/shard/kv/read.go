@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/txntable"
+	"github.com/finchline/splitkv/internal/storage/scangarbage"
 )
 
 // A response ends with the record that takes it to maxResponseBytes.
@@ -35,6 +36,8 @@ type Reader struct {
 	SnapshotID uint64
 	// CopiedBytes grows by the rows that Read copies, including those that its response omits.
 	CopiedBytes int
+	// OnSkippedRows, if set, receives each page of a scan whose counts are significant.
+	OnSkippedRows func(keys.Span, scangarbage.Counts)
 
 	storeKey []byte
 }
@@ -169,6 +172,9 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 	err = r.scanRecords(scanned, page.addRow)
 	if r.CopiedBytes += page.byteCount; err != nil {
 		return err
+	}
+	if page.counts.LiveCount = len(page.records); r.OnSkippedRows != nil && page.counts.IsSignificant() {
+		r.OnSkippedRows(scanned.Intersect(keys.Range{End: page.nextStart}).RecordSpan(), page.counts)
 	}
 	response.Records, response.NextStart = page.records, page.nextStart
 	if keys.IsPartitionBoundary(page.nextStart) {

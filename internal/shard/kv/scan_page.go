@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/scangarbage"
 )
 
 // targetSkippedRows ends a page at the next partition, to bound its work among absent rows.
@@ -27,6 +28,7 @@ type scanPage struct {
 
 	records                 []*pb.Record
 	byteCount, skippedCount int
+	counts                  scangarbage.Counts
 	nextStart               []byte
 	// The unused parts of the blocks from which records are allocated.
 	spareRecords []pb.Record
@@ -69,7 +71,12 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 		p.records = append(p.records, p.copyRecord(key, stored))
 		p.byteCount += len(key) + len(stored.value)
 	default:
-		p.skippedCount += getScanCost(key, stored)
+		cost := getScanCost(key, stored)
+		if p.skippedCount += cost; len(stored.value) > 0 {
+			p.counts.ExpiredCount += cost
+		} else {
+			p.counts.DeletedCount += cost
+		}
 	}
 	return !isFull
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -112,6 +113,9 @@ func (a *applier) install(store *storage.Store, state *statemachine.State, relea
 		store.SetHooks(storage.Hooks{
 			OnDurable:    func(storage.Mark) { a.queue.Post(a.markActive) },
 			OnCorruption: func(err error) { a.shared.LifeCycle.MarkCorrupt(a.replica, err) },
+			OnExpiredSpan: func(span keys.Span) {
+				a.replica.postToLeader(func(l *leader) { l.sweeper.addScannedSpan(span) }, func() {})
+			},
 		})
 		a.runAfterRelease(func() {
 			released()

@@ -23,6 +23,7 @@ func (r *Replica) Maintain() {
 		}
 		r.applier.queue.Post(r.applier.flushExpiredResults)
 		r.expiredRows.update(r.applied.store, r.shared.Runtime.Now())
+		r.sweepSchedule.update(r.shared.Runtime, r.shared.Config.SweepInterval, r.applied.store.DiskBytes(), r.leader != nil)
 		r.applied.store.CollectGarbage(func() { r.applier.queue.Post(r.applier.flush) })
 		r.renewWatchHold(0)
 		if r.leader != nil {

@@ -7,11 +7,13 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/scangarbage"
 )
 
 // readClass separates reads by cost, so that a flood of scans delays no get.
@@ -71,8 +73,8 @@ type readJob struct {
 	txns    *txntable.Applied
 	reader  kv.Reader
 	class   readClass
-	// Without mayPin, a read that needs a pinned snapshot sets hasRefusedPin, and counts as due.
-	mayPin, hasRefusedPin bool
+	// Without mayPin, a read that needs a pinned snapshot or a sweep sets needsLeader, and counts as due.
+	mayPin, needsLeader bool
 	// These are left for the Raft queue to end.
 	due, expired, failed     []Call
 	servedCount, servedBytes int
@@ -176,11 +178,12 @@ func (j *readJob) serveCalls(calls []Call) {
 	j.reader.Source, j.reader.LogTime = snapshot, snapshot.Mark().LogTime
 	j.reader.LatestExpiry = max(j.reader.LatestExpiry, ids.Timestamp(r.applier.visibleExpiry.Load()))
 	j.reader.PinSource = func() uint64 {
-		if j.hasRefusedPin = !j.mayPin; j.hasRefusedPin {
+		if j.needsLeader = !j.mayPin; j.needsLeader {
 			return 0
 		}
 		return r.shared.Engine.Pins.Add(snapshot, j.reader.Range)
 	}
+	j.reader.OnSkippedRows = j.recordSkippedRows
 	now, servedCount := r.shared.Runtime.Elapsed(), int64(0)
 	for _, call := range calls {
 		if now > call.GetDeadline().GetExpiry() {
@@ -192,8 +195,8 @@ func (j *readJob) serveCalls(calls []Call) {
 		}
 		switch response, err := j.readRequest(call.Request()); {
 		// Only on the leader's node can a waiting read hold back the later prepares that would starve it.
-		case j.hasRefusedPin || !j.mayPin && response.GetFailure().IsLocked():
-			j.due, j.hasRefusedPin = append(j.due, call), false
+		case j.needsLeader || !j.mayPin && response.GetFailure().IsLocked():
+			j.due, j.needsLeader = append(j.due, call), false
 		case err == nil:
 			servedCount++
 			j.countResponse(response)
@@ -210,6 +213,12 @@ func (j *readJob) serveCalls(calls []Call) {
 	r.shared.Counters.Reads.Add(servedCount)
 }
 
+// recordSkippedRows passes a follower's scan of many expired rows on to the leader, which alone can purge them.
+func (j *readJob) recordSkippedRows(span keys.Span, counts scangarbage.Counts) {
+	j.store.RecordSkippedRows(span, counts)
+	j.needsLeader = j.needsLeader || !j.mayPin && counts.IsSlowedByExpiries()
+}
+
 // readRequest reads the snapshot that request continues, if the node still has it, and otherwise the job's.
 func (j *readJob) readRequest(request *pb.Request) (*pb.Response, error) {
 	id, pins := kv.GetSnapshotID(request), j.replica.shared.Engine.Pins
@@ -223,7 +232,7 @@ func (j *readJob) readRequest(request *pb.Request) (*pb.Response, error) {
 	defer pinned.Close()
 	isFinished := true
 	// Now stays zero: a record that has expired since is still part of the snapshot.
-	reader := kv.Reader{Source: pinned, Range: j.reader.Range, LogTime: pinned.Mark().LogTime, SnapshotID: id}
+	reader := kv.Reader{Source: pinned, Range: j.reader.Range, LogTime: pinned.Mark().LogTime, SnapshotID: id, OnSkippedRows: j.reader.OnSkippedRows}
 	reader.PinSource = func() uint64 {
 		isFinished = false
 		return id

@@ -64,6 +64,7 @@ type Replica struct {
 	deposal        leadership.Deposal
 	election       electionDriver
 	expiredRows    expiredRows
+	sweepSchedule  sweepSchedule
 	recovery       recoveryDriver
 	reporter       splitReporter
 	seeder         seeder
@@ -195,6 +196,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		case message.WatchRenewal != nil && r.leader != nil:
 			r.leader.followers.get(sender).watchedUntil = r.shared.Runtime.Elapsed() + WatchQueryTimeout
 			r.leader.lease.receiveRenewal(message.WatchRenewal)
+		case message.SweepReport != nil && sender == r.group.leaderID:
+			r.receiveSweepReport(message.SweepReport)
 		case message.Wake != nil:
 			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:

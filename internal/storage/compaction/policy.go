@@ -59,6 +59,8 @@ const (
 	flushWeight = 0.25
 	// idleTimeout after its last flush, a store runs every compaction that Pebble asks for.
 	idleTimeout = 5 * time.Minute
+	// permitDuration lets Pebble load the statistics of new tables, and rewrite those that are full of deletions.
+	permitDuration = 5 * time.Second
 )
 
 // Files describes a store's table files.
@@ -111,6 +113,7 @@ type demand struct {
 	nodeState
 	recentFlushBytes, meanFlushBytes float64
 	idleDuration                     time.Duration // since the last flush
+	permittedDuration                time.Duration // what remains of permitDuration
 	// excessSeekCount counts the seeks, since the last compaction, that scans
 	// would not have needed at MinDepth.
 	excessSeekCount int64
@@ -173,7 +176,7 @@ func (d *demand) getBacklog() float64 {
 // than a burst of several, so it exceeds baseLimit only as the store falls behind.
 func (d *demand) getLimit(baseLimit int) int {
 	backlog := d.getBacklog()
-	isDue := backlog >= 1 || d.idleDuration >= idleTimeout || d.isReclaiming || d.excessSeekCount >= maxExcessSeekCount
+	isDue := backlog >= 1 || d.idleDuration >= idleTimeout || d.isReclaiming || d.permittedDuration > 0 || d.excessSeekCount >= maxExcessSeekCount
 	switch {
 	case d.isPaused || d.isStopped:
 		return 0
@@ -220,4 +223,5 @@ func (d *demand) setFiles(files Files) {
 func (d *demand) countTime(elapsed time.Duration) {
 	d.recentFlushBytes /= 1 + elapsed.Seconds()/surgeDuration.Seconds()
 	d.idleDuration += elapsed
+	d.permittedDuration = max(d.permittedDuration-elapsed, 0)
 }

@@ -201,6 +201,24 @@ func (s *Scheduler) BeginReclaim(measured Garbage) (isDue bool) {
 	return isDue
 }
 
+// EstimateDeferredBytes returns what the deferred compactions of level 0 would write. Pebble runs them before any manual one.
+func (s *Scheduler) EstimateDeferredBytes() int64 {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	if s.demand.Depth < MinDepth {
+		return 0
+	}
+	return s.demand.LevelZeroBytes + s.demand.BaseLevelBytes
+}
+
+// ForceReclaim is BeginReclaim for a caller that has its own reason.
+func (s *Scheduler) ForceReclaim() { s.updateDemand(func(d *demand) { d.isReclaiming = true }) }
+
+// PermitTemporarily permits the compactions that Pebble asks for within permitDuration.
+func (s *Scheduler) PermitTemporarily() {
+	s.updateDemand(func(d *demand) { d.permittedDuration = permitDuration })
+}
+
 // EndReclaim follows the compactions of BeginReclaim.
 func (s *Scheduler) EndReclaim() { s.updateDemand(func(d *demand) { d.isReclaiming = false }) }
 

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
@@ -67,22 +69,66 @@ func (d *DB) CompactGarbage(ctx context.Context, measured compaction.Garbage, ga
 		return nil
 	}
 	defer d.Compactions.EndReclaim()
-	levels, err := d.pebble.SSTables()
+	return d.compactInSteps(ctx, keys.Span{Start: tablefile.RowSpan.Start, End: tablefile.StateSpan.End}, garbageKeys)
+}
+
+// CompactSpan removes the deletions in span, and the rows that they hide. The caller must keep d open.
+// It leaves a short disk to CompactGarbage, which picks the ranges that fit.
+func (d *DB) CompactSpan(ctx context.Context, span keys.Span) error {
+	if d.Deterministic || d.Compactions.IsDiskShort() {
+		return nil
+	}
+	d.Compactions.ForceReclaim()
+	defer d.Compactions.EndReclaim()
+	if err := d.compactInSteps(ctx, span, nil); err != nil {
+		return err
+	}
+	// A table that overlaps no other reaches the last level with its deletions. No manual compaction
+	// rewrites it, but an automatic one does if they exceed a tenth of its entries.
+	levels, err := d.pebble.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End), pebble.WithProperties())
+	if err == nil && slices.ContainsFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool {
+		return 10*table.Properties.NumDeletions > table.Properties.NumEntries
+	}) {
+		d.Compactions.PermitTemporarily()
+	}
+	return err
+}
+
+// NewOverlapEstimator returns a function that sums the sizes of the tables that overlap a span. The caller must keep d open.
+func (d *DB) NewOverlapEstimator() func(keys.Span) int64 {
+	listTables := sync.OnceValue(func() []pebble.SSTableInfo {
+		levels, _ := d.pebble.SSTables() // fails only with options
+		return slices.Concat(levels...)
+	})
+	return func(span keys.Span) (byteCount int64) {
+		tables := listTables()
+		for index := range tables {
+			if table := &tables[index]; bytes.Compare(table.Smallest.UserKey, span.End) < 0 && bytes.Compare(table.Largest.UserKey, span.Start) >= 0 {
+				byteCount += int64(table.Size)
+			}
+		}
+		return byteCount
+	}
+}
+
+func (d *DB) compactInSteps(ctx context.Context, span keys.Span, garbageKeys [][]byte) error {
+	levels, err := d.pebble.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
 	if err != nil {
 		return err
 	}
-	start, stepBytes := tablefile.RowSpan.Start, uint64(0)
+	start, stepBytes := span.Start, uint64(0)
 	isDiskShort := d.Compactions.IsDiskShort()
 	var firstKeys, lastKeys [][]byte // of each step
 	for _, table := range levels[len(levels)-1] {
 		last := table.Largest.UserKey
 		stepBytes += table.Size
-		if (isDiskShort || stepBytes >= reclaimStepBytes) && tablefile.RowSpan.Contains(last) && bytes.Compare(start, last) < 0 {
+		isInside := tablefile.RowSpan.Contains(last) && bytes.Compare(start, last) < 0 && span.Contains(keys.Successor(last))
+		if (isDiskShort || stepBytes >= reclaimStepBytes) && isInside {
 			firstKeys, lastKeys = append(firstKeys, start), append(lastKeys, last)
 			start, stepBytes = keys.Successor(last), 0
 		}
 	}
-	firstKeys, lastKeys = append(firstKeys, start), append(lastKeys, tablefile.StateSpan.End)
+	firstKeys, lastKeys = append(firstKeys, start), append(lastKeys, span.End)
 	firstStep := 0
 	if isDiskShort && len(garbageKeys) > 0 {
 		firstStep, _ = slices.BinarySearchFunc(lastKeys, garbageKeys[d.Runtime.Uint64()%uint64(len(garbageKeys))], bytes.Compare)
