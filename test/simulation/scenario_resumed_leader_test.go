@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -277,9 +278,13 @@ func TestReplicaKnowsChecksumOfItsSnapshotsEntry(t *testing.T) {
 		s.WaitUntil("the replica campaigns", func() bool { return len(preVotes.Packets) > 0 })
 		preVotes.Release()
 
-		log := s.openLogCopy(s.leader).Group(ids.ShardID(s.parentID))
-		expected, err := log.GetEntryChecksum(log.LastEntry())
-		s.NoError(err)
+		var expected uint32
+		for _, p := range s.packets {
+			if entries := p.Message.Replica.GetRaft().GetEntries(); p.Message.Replica.ShardId == s.parentID && p.To == s.follower && len(entries) > 0 {
+				expected = raftlog.ComputeEntryChecksum(entries[len(entries)-1].Data)
+			}
+		}
+		s.NotZero(expected)
 		s.Zero(s.openLogCopy(s.other).Group(ids.ShardID(s.parentID)).BytesAfter(0), "no entry follows the snapshot")
 		s.Equal(expected, preVotes.Packets[0].Message.Replica.EntryChecksum.Checksum)
 	}, withLogHoldBytes(2<<10))
