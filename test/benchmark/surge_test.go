@@ -1,9 +1,11 @@
 package benchmark_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -17,48 +19,62 @@ import (
 )
 
 var (
-	runsSurge  = flag.Bool("surge", false, "run the surge on a busy cluster, which needs 12 idle cores, and pins the test process")
-	nodeBinary = flag.String("node-binary", "", "the executable of that cluster's nodes (default this build)")
+	runsSurge   = flag.Bool("surge", false, "run the surge on a busy cluster, which needs 14 idle cores, and pins the test process")
+	surgeBinary = flag.String("surge-binary", "", "the executable of its nodes and drivers (default this build)")
 )
 
+// startDriver starts `bench onsale`, and returns a function that waits for its result.
+func startDriver(t *testing.T, binary string, cluster *localcluster.Cluster, flags string) (awaitResult func() bench.Result) {
+	var stdout, stderr strings.Builder
+	arguments := strings.Fields("bench onsale --output json --no-split --endpoints " + strings.Join(cluster.Endpoints(), ",") + " " + flags)
+	command := exec.CommandContext(harness.NewContext(t), binary, arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	require.NoError(t, command.Start())
+	return func() (result bench.Result) {
+		require.NoError(t, command.Wait(), "%s%s", &stdout, &stderr)
+		require.NoError(t, json.Unmarshal([]byte(stdout.String()), &result))
+		return result
+	}
+}
+
 // The surge is a multiple of the measured capacity, so that it stays an overload on a faster machine or build.
+// The other shards have a driver of their own, because the previous release lacks --background-shards.
 func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
-	const nodeCount, driverCoreCount, backgroundShardCount = 6, 6, 18
-	const overloadFactor, surgeSecond = 1.3, 2
+	const nodeCount, driverCoreCount, otherShardCount = 6, 8, 18
+	const overloadFactor, surgeSecond = 1.4, 2
 	if !*runsSurge || runtime.NumCPU() < nodeCount+driverCoreCount {
 		t.Skipf("needs -surge, and %d cores", nodeCount+driverCoreCount)
 	}
-	splitKeys := [][]byte{[]byte("surge")}
-	for _, prefix := range []string{"capacity", "surge"} {
-		for number := 1; number <= backgroundShardCount; number++ {
-			splitKeys = append(splitKeys, fmt.Appendf(nil, "~%s/%03d/", prefix, number))
-		}
+	var splitKeys [][]byte
+	for number := range otherShardCount {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "other/%03d/", number))
 	}
+	binary := cmp.Or(*surgeBinary, harness.GetBinary(t))
 	cluster := harness.StartCluster(t, localcluster.Options{
-		Binary: *nodeBinary, NodeCount: nodeCount, MachineCount: nodeCount, CoresPerNode: 1,
-		SplitKeys: splitKeys, NodeArguments: []string{"--memory-limit", "3GiB"},
+		Binary: binary, NodeCount: nodeCount, MachineCount: nodeCount, CoresPerNode: 1,
+		SplitKeys: append(splitKeys, []byte("surge")), NodeArguments: []string{"--memory-limit", "3GiB"},
 	})
 	require.NoError(t, bench.PinProcess(cluster.ListSpareCores()))
-	runLoad := func(flags string) (result bench.Result) {
-		command := fmt.Sprintf("bench onsale --output json --no-split --shard-size 256MiB --connections 2000 --surge-at %ds "+
-			"--background-shards %d --background-rate 500 --background-shard-size 1MiB %s", surgeSecond, backgroundShardCount, flags)
-		require.NoError(t, json.Unmarshal([]byte(harness.RunOn(t, cluster, strings.Fields(command)...).RequireSuccess(t)), &result))
-		return result
+	runSale := func(flags string) bench.Result {
+		return startDriver(t, binary, cluster, fmt.Sprintf("--shard-size 256MiB --surge-at %ds %s", surgeSecond, flags))()
 	}
 
 	harness.RunOn(t, cluster, "cluster", "freeze").RequireSuccess(t)
-	capacity := runLoad("--key-prefix capacity --callers 8000 --duration 7s").AppliedPerSecond
+	awaitOthers := startDriver(t, binary, cluster, fmt.Sprintf(
+		"--key-prefix other --onsales %d --shard-size 1MiB --base-rate 500 --rate 500 --connections 16 --duration 50s", otherShardCount))
+	capacity := runSale("--key-prefix capacity --connections 3000 --callers 8000 --duration 7s").AppliedPerSecond
 	harness.RunOn(t, cluster, "cluster", "unfreeze").RequireSuccess(t)
-	result := runLoad(fmt.Sprintf("--key-prefix surge --rate %.0f --duration 12s --max-in-flight 1000000", overloadFactor*capacity))
+	sale := runSale(fmt.Sprintf("--key-prefix surge --connections 3000 --rate %.0f --duration 14s --max-in-flight 1000000", overloadFactor*capacity))
+	others := awaitOthers()
 
 	var appliedCounts []int64
-	for _, second := range result.Timeline[surgeSecond:] {
+	for _, second := range sale.Timeline[surgeSecond:] {
 		appliedCounts = append(appliedCounts, second.AppliedCount)
 	}
-	t.Logf("capacity %.0f/s; applied in each second %v; worst second %.0f ms, and %.0f ms in the background",
-		capacity, appliedCounts, result.WorstSecondP99Ms, result.Background.WorstSecondP99Ms)
-	assert.Zero(t, result.FailedCount+result.UnknownCount, "%+v", result.Failures)
-	assert.Zero(t, result.Background.FailedCount+result.Background.UnknownCount, "%+v", result.Background.Failures)
-	assert.GreaterOrEqual(t, result.AppliedPerSecond, 0.8*capacity)
-	assert.Positive(t, result.AutomaticSplitCount)
+	t.Logf("capacity %.0f/s; applied in each second %v; worst second %.0f ms, and %.0f ms on the other shards",
+		capacity, appliedCounts, sale.WorstSecondP99Ms, others.WorstSecondP99Ms)
+	assert.Zero(t, sale.FailedCount+sale.UnknownCount, "%+v", sale.Failures)
+	assert.Zero(t, others.FailedCount+others.UnknownCount, "%+v", others.Failures)
+	assert.GreaterOrEqual(t, sale.AppliedPerSecond, 0.8*capacity)
+	assert.Positive(t, sale.AutomaticSplitCount)
 }
