@@ -4,7 +4,7 @@
 
 At 1.5 times the unsplit capacity, p99 should be back under 25 ms within 10 s if CPU-bound, and within 60 s if disk-bound. [placement.md](placement.md) could show neither.
 
-[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity). All of those describe an earlier mechanism. The present one splits into [many children](#many-children-side-by-side), and [its timeline](#the-timeline-of-a-relief) has the latest figures.
+[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity). All of those describe an earlier mechanism. The present one splits into [many children](#many-children-side-by-side), and [its timeline](#the-timeline-of-a-relief) has its figures on an idle cluster. [busy-cluster-relief.md](busy-cluster-relief.md) continues from there.
 
 ## First attempts
 

@@ -21,8 +21,8 @@ const (
 	maxTargetShare = 0.9
 	// A relief action sheds at least this share of the source's work.
 	minReliefShare = 0.005
-	// A move takes about as long as copying moveOverheadBytes more.
-	moveOverheadBytes = 32 << 20
+	// A move takes about as long as copying moveOverheadBytes more, for its changes of members, catch-up and deletion.
+	moveOverheadBytes = 256 << 20
 	// maxCandidateCount bounds the targets that one round compares for each move.
 	maxCandidateCount = 256
 )
@@ -162,7 +162,7 @@ func (n *node) getDensity(s *shard) float64 {
 // shedReplica starts the densest move that helps, and reports whether there was one.
 func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 	// A shard that is busy will be free long before a far larger one has moved.
-	const maxDensityRatio = 8
+	const maxDensityRatio = 4
 	var minDensity float64
 	for _, s := range from.shards {
 		if s.pinned || !slices.Contains(s.voters, from) || s.ShardID() == ids.SystemShard {

@@ -9,6 +9,10 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 )
 
+// turnDuration is just below the scheduler's time slice. On a saturated core, the requests' turn lasts
+// 10 to 100 ms, and a stream has hundreds of short steps. See journal/busy-cluster-relief.md.
+const turnDuration = 8 * time.Millisecond
+
 // stepQueue runs the steps of all of a node's streams one at a time, so that
 // sending snapshots never takes more than one core from requests. On saturated cores,
 // it takes turns with them. The oldest stream goes first: each finished move
@@ -39,7 +43,7 @@ func (q *stepQueue) submit(next job) {
 }
 
 func (q *stepQueue) runNextStep() {
-	q.yielder.Yield()
+	q.yielder.YieldAfter(turnDuration)
 	q.mu.Lock()
 	next := q.jobs[0]
 	q.jobs = slices.Delete(q.jobs, 0, 1)
