@@ -7,9 +7,9 @@ import (
 )
 
 // EstimateCopiedBytes returns the size of the stored values that write would log if it were evaluated next: those
-// whose TTL it changes, or that of its idempotency key's conflict. It omits the copies that a rate limit bounds.
+// that it gets or whose TTL it changes, or that of its idempotency key's conflict. It omits the copies that a rate limit bounds.
 func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
-	if !write.changesTTL && (write.idempotency == nil || write.request.Txn == nil) || e.isReplay(write) {
+	if !write.copiesValue && (write.idempotency == nil || write.request.Txn == nil) || e.isReplay(write) {
 		return 0
 	}
 	current := Write{PreparedWrite: write.PreparedWrite, operands: slices.Grow(e.staged[:0], len(write.operands))[:len(write.operands)]}
@@ -28,7 +28,7 @@ func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
 		readOperand(write.conditions[index].hashedKey)
 	}
 	for index := range write.mutations {
-		if m := &write.mutations[index]; m.kind == pb.Mutation_KIND_SET_TTL {
+		if m := &write.mutations[index]; m.copiesValue() {
 			byteCount += readOperand(m.hashedKey)
 		} else if m.readsRecord() {
 			readOperand(m.hashedKey)
@@ -41,6 +41,11 @@ func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
 		return e.estimateConflictBytes(write, conflict)
 	}
 	return byteCount
+}
+
+// copiesValue is true of a get, because the commit logs its record with the result.
+func (m *mutation) copiesValue() bool {
+	return m.kind == pb.Mutation_KIND_SET_TTL || m.kind == pb.Mutation_KIND_GET
 }
 
 func (e *Evaluator) isReplay(write *Write) bool {

@@ -36,8 +36,8 @@ type Write struct {
 	idempotency *idempotencyRow
 	// watched has the records in watched ranges that the write may replace.
 	watched []watchedRecord
-	// changesTTL spares EstimateCopiedBytes the cache misses of a look at the mutations.
-	changesTTL bool
+	// copiesValue spares EstimateCopiedBytes the cache misses of a look at the mutations.
+	copiesValue bool
 }
 
 // idempotencyRow holds a transaction's result, after the fingerprint of its request.
@@ -120,7 +120,7 @@ func (f *fetcher) addTargets(write *Write) {
 	for index := range write.mutations {
 		if m := &write.mutations[index]; m.readsRecord() {
 			f.addTarget(m.key, nil)
-			write.changesTTL = write.changesTTL || m.kind == pb.Mutation_KIND_SET_TTL
+			write.copiesValue = write.copiesValue || m.copiesValue()
 		}
 	}
 	f.targetEnds = append(f.targetEnds, len(f.targets))

@@ -176,3 +176,13 @@ func TestRequestBehindOverdueLockNamesLaterLocksToo(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "a", string(page.NextStart))
 }
+
+func TestGetOfLargeValueCountsAsCopied(t *testing.T) {
+	s := newTestShard(t)
+	s.execute(newSizedPut("a", pb.MaxValueBytes))
+	get := &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_GET, Key: []byte("a")}}}
+	writes := []Write{{PreparedWrite: prepareWrite(&pb.Request{Txn: get})}}
+	_, _, err := Fetch(s.rows, CachedVersions{}, writes)
+	require.NoError(t, err)
+	require.Equal(t, pb.MaxValueBytes, s.evaluator.EstimateCopiedBytes(&writes[0]))
+}
