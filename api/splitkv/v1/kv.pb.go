@@ -2918,7 +2918,9 @@ type Response struct {
 	// Only between nodes: the index of the operation that conflicted, among the conditions and then the mutations.
 	ConflictIndex uint32 `protobuf:"varint,51,opt,name=conflict_index,json=conflictIndex,proto3" json:"conflict_index,omitempty"`
 	// Only between nodes: the locks that a prepare has taken.
-	Participant   *TxnParticipant `protobuf:"bytes,52,opt,name=participant,proto3" json:"participant,omitempty"`
+	Participant *TxnParticipant `protobuf:"bytes,52,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Only between nodes: the encoded size of those locks.
+	IntentBytes   uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3098,6 +3100,13 @@ func (x *Response) GetParticipant() *TxnParticipant {
 		return x.Participant
 	}
 	return nil
+}
+
+func (x *Response) GetIntentBytes() uint32 {
+	if x != nil {
+		return x.IntentBytes
+	}
+	return 0
 }
 
 // RelayAdvice names the nodes through which clients should reach a busy leader.
@@ -3960,7 +3969,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
 	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\x12\x1f\n" +
 	"\vvia_gateway\x18( \x01(\bR\n" +
-	"viaGateway\"\xe1\x06\n" +
+	"viaGateway\"\x84\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -3985,7 +3994,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\breplayed\x18\f \x01(\bR\breplayed\x121\n" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
-	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"H\n" +
+	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
+	"\fintent_bytes\x185 \x01(\rR\vintentBytes\"H\n" +
 	"\vRelayAdvice\x12)\n" +
 	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"R\n" +

@@ -922,6 +922,7 @@ func (m *Response) CloneVT() *Response {
 	r.TxnState = m.TxnState
 	r.ConflictIndex = m.ConflictIndex
 	r.Participant = m.Participant.CloneVT()
+	r.IntentBytes = m.IntentBytes
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2391,6 +2392,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.Participant.EqualVT(that.Participant) {
+		return false
+	}
+	if this.IntentBytes != that.IntentBytes {
 		return false
 	}
 	if !this.Mark.EqualVT(that.Mark) {
@@ -4887,6 +4891,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.IntentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Participant != nil {
 		size, err := m.Participant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6556,6 +6567,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Participant != nil {
 		l = m.Participant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IntentBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentBytes))
 	}
 	if m.Mark != nil {
 		l = m.Mark.SizeVT()
@@ -13062,6 +13076,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentBytes", wireType)
+			}
+			m.IntentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
@@ -20555,6 +20588,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentBytes", wireType)
+			}
+			m.IntentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)

@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,14 @@ import (
 // While a prepare waits for a lock, the home's part is checked at once, and then at intervals that double from
 // firstCheckInterval. Otherwise each of many buyers would take one free seat in turn, to find the other sold.
 const firstCheckInterval = 10 * time.Millisecond
+
+// maxIntentBytes is half of a shard's table, so that a transaction's intents fit wherever its partitions lie.
+const maxIntentBytes = 16 << 20
+
+var oversizedIntents = &pb.Failure{
+	Reason:  pb.Failure_REASON_INVALID,
+	Message: fmt.Sprintf("the records that the transaction writes, with those whose TTL it changes, exceed %d bytes; use fewer keys", maxIntentBytes),
+}
 
 type attemptStage int
 
@@ -34,8 +43,8 @@ type attempt struct {
 	stage      attemptStage
 
 	// prepared has a summary of the last response of each part. It is nil for the home, and for a prepare in flight.
-	prepared  []*pb.Response
-	readBytes int
+	prepared               []*pb.Response
+	readBytes, intentBytes int
 	// failed is the earliest known conflict, or a rejection that no retry can change.
 	failed               *pb.Response
 	failedOperationIndex int
@@ -81,6 +90,8 @@ func (a *attempt) receivePrepared(index int, response *pb.Response) {
 	case isApplied(response):
 		if a.readBytes += pb.CountRecordBytes(response.Records); a.readBytes > pb.MaxTxnReadBytes {
 			a.recordFailure(index, newRejection(pb.NewOversizedReadsFailure()))
+		} else if a.intentBytes += int(response.IntentBytes); a.intentBytes > maxIntentBytes {
+			a.recordFailure(index, newRejection(oversizedIntents))
 		} else {
 			a.prepared[index].Records = a.retainRecords(response.Records...)
 		}

@@ -201,3 +201,13 @@ func TestFullWindowHoldsBackOnlyTransactionsOfItsShard(t *testing.T) {
 	require.Equal(t, 100, outcomeCounts[pb.Outcome_OUTCOME_REJECTED])
 	require.Equal(t, windowStepCount, n.stalledCount)
 }
+
+// Such intents could fill a shard's table by themselves, and so be refused as overloaded at each retry.
+func TestKeptValuesPastTheirLimitAreInvalid(t *testing.T) {
+	n := newTestNode(t)
+	for _, put := range newMutations(pb.Mutation_KIND_PUT, 40, pb.MaxValueBytes).Mutations {
+		n.runTxn(&pb.TxnRequest{Mutations: []*pb.Mutation{put}})
+	}
+	require.Equal(t, pb.Failure_REASON_INVALID, n.runTxn(newMutations(pb.Mutation_KIND_SET_TTL, 40, 0)).Failure.GetReason())
+	require.True(t, isApplied(n.runTxn(newMutations(pb.Mutation_KIND_SET_TTL, 16, 0))))
+}

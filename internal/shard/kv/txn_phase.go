@@ -175,6 +175,7 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	}
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
+	response.IntentBytes = uint32(intent.SizeVT())
 }
 
 // commitStaged writes the home's records, and logs the decision.
