@@ -36,23 +36,21 @@ func runLostShardProcedure(t *testing.T, variables ...string) string {
 	return string(output)
 }
 
-// startTransactionsWithHome keeps locks under otherPrefix, which only the shard of homePrefix can decide. They change no record.
-func startTransactionsWithHome(t *testing.T, store *client.Client, homePrefix, otherPrefix string) (stop func()) {
-	const writerCount = 32
+// startLockingTransactions makes each writer repeat the transactions of newOps, and returns once some have applied.
+func startLockingTransactions(t *testing.T, store *client.Client, writerCount int, newOps func(writer int) []client.Op) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	var appliedCount atomic.Int64
 	for writer := range writerCount {
-		ops := []client.Op{client.OpDelete(fmt.Sprint(homePrefix, writer)), client.OpDelete(fmt.Sprint(otherPrefix, writer))}
 		writers.Go(func() {
 			for ctx.Err() == nil {
-				if _, err := store.Txn(ctx, ops); err == nil {
+				if _, err := store.Txn(ctx, newOps(writer)); err == nil {
 					appliedCount.Add(1)
 				}
 			}
 		})
 	}
-	require.Eventually(t, func() bool { return appliedCount.Load() > 4*writerCount }, harness.Timeout, time.Millisecond)
+	require.Eventually(t, func() bool { return appliedCount.Load() > 4*int64(writerCount) }, harness.Timeout, time.Millisecond)
 	return func() {
 		cancel()
 		writers.Wait()
@@ -107,7 +105,10 @@ func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
 		}
 	}
 	require.True(t, isLost["a"])
-	stopTransactions := startTransactionsWithHome(t, store, "a", "b")
+	// Only the lost shard can decide these locks.
+	stopTransactions := startLockingTransactions(t, store, 32, func(writer int) []client.Op {
+		return []client.Op{client.OpDelete(fmt.Sprint("a", writer)), client.OpDelete(fmt.Sprint("b", writer))}
+	})
 	for _, member := range lostNodes {
 		require.NoError(t, cluster.Kill(cluster.FindIndex(member.NodeID())))
 	}

@@ -1,9 +1,8 @@
 package data_test
 
 import (
-	"context"
 	"fmt"
-	"sync"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,19 +38,30 @@ func TestPerShardBackupOfContinuouslyLockedShardHoldsAcknowledgedTransaction(t *
 	source := startCluster(t, 3, "m")
 	store := connect(t, source.Endpoints()...)
 	// The writers hold their locks in the second shard while they wait for that of "b".
-	ctx, cancel := context.WithCancel(t.Context())
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	defer cancel()
-	for writer := range 64 {
-		ops := []client.Op{client.OpDelete("a"), client.OpDelete("b"), client.OpDelete(fmt.Sprint("z", writer))}
-		writers.Go(func() {
-			for ctx.Err() == nil {
-				_, _ = store.Txn(ctx, ops) // Only its locks matter.
-			}
-		})
-	}
-	_, err := store.Txn(ctx, []client.Op{client.OpPut("cart", nil), client.OpDelete("b"), client.OpPut("seat", nil)})
+	defer startLockingTransactions(t, store, 64, func(writer int) []client.Op {
+		return []client.Op{client.OpDelete("a"), client.OpDelete("b"), client.OpDelete(fmt.Sprint("z", writer))}
+	})()
+	_, err := store.Txn(t.Context(), []client.Op{client.OpPut("cart", nil), client.OpDelete("b"), client.OpPut("seat", nil)})
 	require.NoError(t, err)
 	require.Len(t, scanAll(t, restoreIntoNewCluster(t, createBackup(t, source, "--per-shard"))), 2)
+}
+
+// Each lock ends the prefix of a load, so the import must continue from there.
+func TestImportWritesEveryLockedKey(t *testing.T) {
+	t.Parallel()
+	const keyCount = 300
+	cluster := startCluster(t, 3, "m")
+	store := connect(t, cluster.Endpoints()...)
+	for prefix, flags := range map[string][]string{"x": nil, "y": {"--overwrite"}} {
+		stop := startLockingTransactions(t, store, 16, func(int) []client.Op {
+			return []client.Op{client.OpGet("a"), client.OpGet(fmt.Sprint(prefix, rand.IntN(keyCount)))}
+		})
+		var input []byte
+		for index := range keyCount {
+			input = fmt.Appendf(input, `{"key":"%s%d","value":""}`+"\n", prefix, index)
+		}
+		harness.RunOn(t, cluster, append([]string{"import", writeFile(t, string(input))}, flags...)...).RequireSuccess(t)
+		stop()
+	}
+	require.Len(t, scanAll(t, store), 2*keyCount)
 }
