@@ -383,3 +383,42 @@ The first read the changes up to 104af31. At cd0c2f2 and about f1ec928, it found
 It listed tests that became less strict, and are not restored: `TestCapOfOperationsIsFound`, `TestEachActionLowersThePotential`, two scenarios on uniform disks, the stress test's split, the directory's packet model without delay or reordering, and the replacements of the tests of catch-up and of the client's throttle.
 
 A second, short one at 8c3209c ran four histories of 45 s, the fault tests through relays and 150 new seeds, without a violation. It read the relays' repetition of writes, and found no way to apply one twice. It refuted our claim that only the fault injector loses a forward without notice: so did a connection that broke after the peer had dialed again. That is fixed. It also warned that an injected partition heals at once, whereas TCP waits for its next retransmission, so measured pauses may be too short.
+
+## Audit of transactions and watches
+
+`TestTransactionHistory` in `test/faults` sends transactions and plain requests for 24 partitions, through Go clients and unary gRPC, with timeouts from 5 ms to 3 s. Each fault races a split, and a move follows. Every fourth adds a backup with its restore, and a burst of 1,000 requests.
+
+| Promise | Check |
+|---|---|
+| Atomic and exactly once; *rejected* and *conflict* never apply | each transaction's unique value has one event on each of its keys, or none; each counter ends at the sum of its applied increments |
+| Strictly serializable; a part once seen implies the whole | no cycle among the writes, gets, conditions, conflicts, plain reads and real time |
+| An idempotency key has one result | two concurrent calls and a later one must agree |
+| Bounds hold; a counter is exact within one partition, or with a get | every event is within the bounds; the result equals the event of its version |
+| A backup holds whole transactions | it is one read in that graph, and its counters add up to zero |
+| A watch has no gap, repeat or reordering, and no expiry under a lock | it supplies each key's order, and a second watcher, which resumes every 1.5 s, must agree; a transaction that reads and writes a key saw the preceding event |
+
+No run found a violation. All shared three cores of a busy machine.
+
+| Run | Faults and splits | Moves | Restores | Calls: applied, conflict, rejected, unknown | Plain reads |
+|---|---|---|---|---|---|
+| Before the fixes below, with wiped disks and corrupt tables | 40 | 37 | 10 | 25,702; 3,274; 12,072; 7,164 | 25,160 |
+| After fixes 1 to 4, with gateways, the gate of follower reads open, and tables copied in every snapshot | 60 | 60 | 15 | 28,773; 4,005; 16,484; 9,015 | 28,278 |
+
+After all fixes, the default run and the one after an upgrade from 7502f6a each passed 8 times with `GOMAXPROCS=32`. With eight faults, the test caught 7 of 10 seeded bugs. It missed `txn-commit-forgotten-early`, `txn-decisions-not-inherited` and `txn-unknown-commit-aborted`, which need a fault between two particular steps.
+
+These probes were not kept:
+
+- While a home had no majority, a full table of 32 MiB passed through three moves, both cuts and a restart of its nodes. Its keys were readable 0.12 s after the home returned.
+- 32 watchers with `IncludeExisting` began during 16 faults, over partitions of several pages, and resumed often. After 593,419 events, each equalled the final scan.
+- The result of a get of 1 MiB was replayed by its idempotency key, also after a restore.
+
+| Finding | Before | Fix | After |
+|---|---|---|---|
+| 1. A coordinator retained the whole frame of each prepare's response, uncharged | 1,000 callers with 128 gets of 1 MB: 749 and 780 MiB, under a limit of 512 | copy the records, and charge them | 345 MiB |
+| 2. `backup --per-shard` needed a moment without locks | no progress while checkouts ran | wait only for the intents that precede the read | finishes |
+| 3. A batch or load needed all its keys unlocked at once | 500 busy partitions, at worst: 2.1 s and 1.4 s | serve the prefix before the lock | 0.2 s and 0.6 s |
+| 4. A scan resolved abandoned locks one at a time | 1.1 to 2.5 s in ten trials, against the promised 2 s | behind an overdue intent, name the later ones too | at most 1.06 s |
+| 5. A get of a large value counted as a small write | beside 1,000 such callers, a plain put took up to 3.5 s | count its bytes | 0.63 s |
+| 6. A transaction's own intents could fill the table | 40 changes of TTL of 1 MiB each: *overloaded* until the timeout | a limit of 16 MiB | invalid |
+
+What remains: a write is classified only after its first fetch, and a transaction has up to 128 prepares. Beside 1,000 callers that each read or conflict with 64 to 128 values of 1 MB, a plain put still took up to 2 s, though none failed. Not checked on real processes: wrong clocks, old disks, unsynced writes, TLS, watches over plain gRPC, and transactions during the last step of an upgrade.

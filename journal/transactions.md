@@ -83,4 +83,4 @@ Three nodes and the driver share three cores of a busy machine, on tmpfs. The ov
 - An abort takes about 250 bytes of the table for 11 s. Above 12,000 aborts/s in one shard, they would fill it. A coordinator that has heard the refusal could forget it at once.
 - The steps for one shard share frames and entries, but are separate requests: ten for a checkout.
 - A request that times out behind a lock is rejected as overloaded, so its client also slows its other requests to that shard.
-- `test/replay` and `test/stress` send no transaction across partitions.
+- `test/replay` and `test/stress` send no transaction across partitions. `test/faults` [does](promise-audit.md#audit-of-transactions-and-watches).
