@@ -162,7 +162,7 @@ func (r *manualRuntime) NewYielder() *env.Yielder { return nil }
 
 func TestSchedulerSharesTimeEquallyOnBoundedWorkers(t *testing.T) {
 	runtime := &manualRuntime{}
-	scheduler := NewScheduler(runtime, 2)
+	scheduler := NewScheduler(runtime, 2, time.Millisecond)
 	var usedTimes [3]time.Duration
 	for index, stepDuration := range []time.Duration{20 * time.Millisecond, 5 * time.Millisecond, time.Millisecond} {
 		scheduler.Submit(&Flow{}, func() bool {

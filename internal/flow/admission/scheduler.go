@@ -12,9 +12,6 @@ import (
 // minStepCost is charged before a step runs, so that concurrent workers choose different flows.
 const minStepCost = 50 * time.Microsecond
 
-// timeSlice is short, because the later stages of a write take several times as long as its fetch, and do not yield.
-const timeSlice = 300 * time.Microsecond
-
 // Job does a short step of its work at each call, until it returns true.
 type Job func() (isDone bool)
 
@@ -33,6 +30,7 @@ type Scheduler struct {
 	runtime        env.Runtime
 	yielder        *env.Yielder
 	maxWorkerCount int
+	timeSlice      time.Duration
 
 	mutex       sync.Mutex
 	workerCount int
@@ -40,9 +38,9 @@ type Scheduler struct {
 	usedTime    time.Duration // that of the last flow chosen
 }
 
-// NewScheduler returns a Scheduler that runs up to maxWorkerCount steps at a time.
-func NewScheduler(runtime env.Runtime, maxWorkerCount int) *Scheduler {
-	return &Scheduler{runtime: runtime, yielder: runtime.NewYielder(), maxWorkerCount: maxWorkerCount}
+// NewScheduler returns a Scheduler that runs up to maxWorkerCount steps at a time, and on busy cores yields after timeSlice.
+func NewScheduler(runtime env.Runtime, maxWorkerCount int, timeSlice time.Duration) *Scheduler {
+	return &Scheduler{runtime: runtime, yielder: runtime.NewYielder(), maxWorkerCount: maxWorkerCount, timeSlice: timeSlice}
 }
 
 // GetJobLimit returns how many unfinished jobs of one flow keep every worker busy.
@@ -75,7 +73,7 @@ func (s *Scheduler) runWorker() {
 	for len(s.waiting) > 0 {
 		// The job is chosen afterwards, so that none waits here behind those of a busier flow.
 		s.mutex.Unlock()
-		s.yielder.YieldAfter(timeSlice)
+		s.yielder.YieldAfter(s.timeSlice)
 		if s.mutex.Lock(); len(s.waiting) > 0 {
 			s.runStep(s.takeJob())
 		}

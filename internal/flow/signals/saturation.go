@@ -140,3 +140,8 @@ func (r Resources) GetOwnCoreUtilization() float64 {
 	}
 	return r.CPUUtilization
 }
+
+// HasNoIdleCore reports whether the node's own load leaves its cores no headroom.
+func (r Resources) HasNoIdleCore() bool {
+	return r.GetOwnCoreUtilization() >= fullUtilization || LacksCores(r.GetOwnCoreUtilization(), r.RunQueueDelay)
+}

@@ -5,10 +5,15 @@ import (
 	"time"
 )
 
+// On saturated cores, a round takes longer the more is in flight, so credits would raise
+// themselves without end. If the cap leaves the cores idle, it lapses with the next sample.
+const maxSaturatedRoundDuration = 20 * time.Millisecond
+
 // flowSignals is what a leader and its node's gateway tell each other about credits.
 type flowSignals struct {
 	commitDuration, readRoundDuration smoothedDuration
 	withheldCount                     atomic.Int64
+	isCoreSaturated                   atomic.Bool
 }
 
 // smoothedDuration is an exponentially weighted mean with one writer.
@@ -23,10 +28,14 @@ func (d *smoothedDuration) addSample(sample time.Duration) {
 
 // GetRoundDuration returns how long the replica, as the leader, has lately taken to commit an entry or to confirm reads.
 func (r *Replica) GetRoundDuration(isWrite bool) time.Duration {
+	duration := time.Duration(r.flowSignals.readRoundDuration.nanoseconds.Load())
 	if isWrite {
-		return time.Duration(r.flowSignals.commitDuration.nanoseconds.Load())
+		duration = time.Duration(r.flowSignals.commitDuration.nanoseconds.Load())
 	}
-	return time.Duration(r.flowSignals.readRoundDuration.nanoseconds.Load())
+	if r.flowSignals.isCoreSaturated.Load() {
+		return min(duration, maxSaturatedRoundDuration)
+	}
+	return duration
 }
 
 // CountWithheld adds requests that a gateway has not forwarded, for lack of credit, to the

@@ -44,9 +44,10 @@ type Shared struct {
 	Versions  *versioncache.Cache
 	Counters  Counters
 
-	Budget         *budget.Budget
-	ReadSchedulers ReadSchedulers
-	WriteScheduler writepipeline.Scheduler
+	Budget            *budget.Budget
+	ReadSchedulers    ReadSchedulers
+	CreditedScheduler *admission.Scheduler
+	WriteScheduler    writepipeline.Scheduler
 
 	// splitSpaceMutex makes a split's space check and its reservation atomic.
 	splitSpaceMutex sync.Mutex

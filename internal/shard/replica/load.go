@@ -177,6 +177,7 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	if view := l.replica.View(); m.load.Saturated && !wasSaturated {
 		l.shared.Host.NotifyChange(view, view)
 	}
+	l.replica.flowSignals.isCoreSaturated.Store(l.shared.Host.GetResourceSignals().HasNoIdleCore())
 	l.writes.SetDiskContended(l.shared.IsDiskContended())
 }
 

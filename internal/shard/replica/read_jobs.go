@@ -32,6 +32,12 @@ const (
 	// 3 MiB of records, and the blocks that it reads, so memory bounds the number of tasks.
 	memoryBytesPerCheapTask  = 32 << 20
 	memoryBytesPerCostlyTask = 128 << 20
+
+	// readTimeSlice is short, because the later stages of a write take several times as long as its fetch, and do not yield.
+	readTimeSlice = 300 * time.Microsecond
+	// Each yield lets every other shard run a small round. With readTimeSlice, those took a fifth of an overloaded
+	// leader's rate; without yields, its Raft messages were so late that its followers replaced it. See journal/credits.md.
+	creditedTimeSlice = 2500 * time.Microsecond
 )
 
 // A job takes up to jobCallCounts reads, and serves up to stepCallCounts before another shard's turn.
@@ -40,16 +46,25 @@ var (
 	stepCallCounts = [readClassCount]int{128, 1}
 )
 
-// ReadSchedulers run the reads of all of a node's shards. The fetches of writes count as cheap reads.
+// ReadSchedulers run the reads of all of a node's shards. The fetches of writes without credit count as cheap reads.
 type ReadSchedulers [readClassCount]*admission.Scheduler
 
 // NewReadSchedulers gives costly reads half of the cores; sending their responses takes
 // most of the rest. Cheap reads get more tasks than cores, because they wait for the disk.
 func NewReadSchedulers(runtime env.Runtime, limits budget.Limits) ReadSchedulers {
 	return ReadSchedulers{
-		cheapReads:  admission.NewScheduler(runtime, max(16, min(int(4*limits.CoreCount), int(limits.MemoryBytes/memoryBytesPerCheapTask)))),
-		costlyReads: admission.NewScheduler(runtime, max(1, min(int(limits.CoreCount/2), int(limits.MemoryBytes/memoryBytesPerCostlyTask)))),
+		cheapReads:  admission.NewScheduler(runtime, countCheapTasks(limits), readTimeSlice),
+		costlyReads: admission.NewScheduler(runtime, max(1, min(int(limits.CoreCount/2), int(limits.MemoryBytes/memoryBytesPerCostlyTask))), readTimeSlice),
 	}
+}
+
+// NewCreditedScheduler returns the Scheduler for the fetches of writes that were forwarded with credit.
+func NewCreditedScheduler(runtime env.Runtime, limits budget.Limits) *admission.Scheduler {
+	return admission.NewScheduler(runtime, countCheapTasks(limits), creditedTimeSlice)
+}
+
+func countCheapTasks(limits budget.Limits) int {
+	return max(16, min(int(4*limits.CoreCount), int(limits.MemoryBytes/memoryBytesPerCheapTask)))
 }
 
 func getReadClass(call Call) readClass {

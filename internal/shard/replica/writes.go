@@ -23,10 +23,10 @@ type fetch = writepipeline.Fetch[Call]
 // writePipeline connects a writepipeline.Pipeline to the admission queue, the store, Raft and the callers.
 type writePipeline struct {
 	writepipeline.Pipeline[Call]
-	leader   *leader
-	queue    *admission.WriteQueue[Call]
-	versions *versioncache.Namespace
-	fetches  admission.Flow
+	leader                   *leader
+	queue                    *admission.WriteQueue[Call]
+	versions                 *versioncache.Namespace
+	fetches, creditedFetches admission.Flow
 	// account is charged for the Pipeline, whose own limits hold for each shard.
 	account    *budget.Account
 	isTimerSet bool
@@ -150,12 +150,15 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 		})
 	}
 	// Only the further fetches of a busy shard yield, so a quiet one waits for none, and none stalls.
-	// Nor do writes with credit: that bounds their work, and longer turns make it cheaper.
-	if isFirst || len(f.Calls) > 0 && f.Calls[0].GetDeadline().HasCredit {
+	if isFirst {
 		r.shared.Runtime.Go(fetchRows)
-	} else {
-		r.shared.ReadSchedulers[cheapReads].Submit(&w.fetches, func() (isDone bool) { fetchRows(); return true })
+		return
 	}
+	scheduler, flow := r.shared.ReadSchedulers[cheapReads], &w.fetches
+	if len(f.Calls) > 0 && f.Calls[0].GetDeadline().HasCredit {
+		scheduler, flow = r.shared.CreditedScheduler, &w.creditedFetches
+	}
+	scheduler.Submit(flow, func() (isDone bool) { fetchRows(); return true })
 }
 
 func (w *writePipeline) isProposalDue() bool {
