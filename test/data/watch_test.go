@@ -105,6 +105,7 @@ func TestWatchCommandResumesFromItsCursor(t *testing.T) {
 	require.Equal(t, "delete\t\"seat/1\"", readLine())
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.ErrorContains(t, command.Wait(), "exit status 130")
+	require.Regexp(t, `^Resume with --cursor \S+\n$`, stderr.String())
 	cursor := strings.Fields(strings.TrimPrefix(stderr.String(), "Resume with --cursor "))[0]
 
 	run("put", "seat/2", "held", "--ttl", "1ms").RequireSuccess(t)

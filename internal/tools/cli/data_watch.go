@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -47,6 +48,9 @@ The last cursor is printed to standard error at the end.`,
 					return withExitCode(exitConflict, errors.New(err.Error())) // withClient would take it for a usage error.
 				case cursor != "":
 					fmt.Fprintf(command.ErrOrStderr(), "Resume with --cursor %s\n", cursor)
+				}
+				if errors.Is(err, context.Canceled) {
+					return errStoppedBySignal
 				}
 				return err
 			}

@@ -26,6 +26,9 @@ const (
 	exitInterrupted      = 130 // stopped by SIGINT or SIGTERM before it finished
 )
 
+// errStoppedBySignal is the normal end of a command that runs until a signal. Run prints no error for it.
+var errStoppedBySignal = errors.New("stopped by a signal")
+
 type exitError struct {
 	error
 	code int

@@ -8,6 +8,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -49,6 +50,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
+	}
+	if errors.Is(err, errStoppedBySignal) {
+		return exitInterrupted
 	}
 	exitCode := getExitCode(err, exitFailure)
 	if !started {
