@@ -39,7 +39,7 @@ func (r *run) offerLoad(ctx context.Context, result *Result) error {
 	for index, t := range r.traffic {
 		group.Go(func() error {
 			return driver.Run(ctx, driver.Options{
-				Generators: driver.ListGenerators(t.sales), Clients: t.connections.listClients(), Recorder: t.recorder,
+				Generators: driver.ListGenerators(t.sales), Clients: r.watchers.observeWrites(t.connections.listClients()), Recorder: t.recorder,
 				BaseRate: t.mix.GetRequestRate(t.baseRate), SurgeRate: t.mix.GetRequestRate(t.rate), SurgeTime: r.options.SurgeAt,
 				SurgeEnd: r.options.SurgeEnd, CallerCount: t.callerCount, HasBursts: t.mix.HasBursts,
 				Timeout: r.options.RequestTimeout, MaxInFlight: r.options.MaxInFlight,

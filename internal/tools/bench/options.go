@@ -52,6 +52,8 @@ type Options struct {
 	ScannerCount int
 	ScanRate     float64
 	ScanTimeout  time.Duration
+	// WatcherCount watchers each follow one section of the first sale.
+	WatcherCount int
 	// StartTime, if set, delays the load so that several drivers start together.
 	StartTime time.Time
 
@@ -170,6 +172,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--surge-end is %v; expected a time after --surge-at and within --duration", o.SurgeEnd)
 	case min(o.CallerCount, o.ScannerCount) < 0 || o.ScanRate != 0 && !isRate(o.ScanRate) || o.ScanTimeout < time.Millisecond:
 		return errors.New("--callers, --scanners and --scan-rate must not be negative, and --scan-timeout at least 1ms")
+	case o.WatcherCount < 0 || o.WatcherCount > maxWatcherCount:
+		return fmt.Errorf("--watchers is %d; expected 0 to %d", o.WatcherCount, maxWatcherCount)
 	case o.ConnectionCount < 1 || o.MaxInFlight < 1:
 		return errors.New("--connections and --max-in-flight must be positive")
 	case o.SaleCount < 1 || o.SaleCount > maxSaleCount:

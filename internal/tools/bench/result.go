@@ -45,6 +45,7 @@ type Result struct {
 	Neighbor            *NeighborResult   `json:"neighbor,omitempty"`
 	Background          *BackgroundResult `json:"background,omitempty"`
 	Scans               *ScanResult       `json:"scans,omitempty"`
+	Watch               *WatchResult      `json:"watch,omitempty"`
 
 	SplitState          string         `json:"split_state"`
 	SplitSeconds        float64        `json:"split_seconds"`

@@ -47,6 +47,7 @@ type run struct {
 	onSales, neighbor, background *traffic
 	traffic                       []*traffic
 	scans                         *driver.Recorder
+	watchers                      *watcherGroup
 	// start and stopTime bound the load.
 	start    time.Time
 	stopTime time.Duration
@@ -97,9 +98,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	return result, err
 }
 
-// RunOnTarget runs the same load and checks on another store, without a split.
+// RunOnTarget runs the same load and checks on another store, without a split or watchers.
 func RunOnTarget(ctx context.Context, options Options, target Target) (*Result, error) {
-	options.NoSplit = true
+	options.NoSplit, options.WatcherCount = true, 0
 	r, err := newRun(options)
 	if err != nil {
 		return nil, err
@@ -195,6 +196,10 @@ func (r *run) measureTarget(ctx context.Context) (*Result, error) {
 			}
 		}
 	}
+	if r.watchers, err = r.startWatchers(ctx); err != nil {
+		return nil, err
+	}
+	defer r.watchers.stop()
 	if err := r.offerLoad(ctx, result); err != nil {
 		return nil, err
 	}
@@ -205,6 +210,9 @@ func (r *run) measureTarget(ctx context.Context) (*Result, error) {
 			return nil, fmt.Errorf("final scan: %w", err)
 		}
 		result.CheckedRowCount += rowCount
+	}
+	if result.Watch, err = r.watchers.checkFinalState(ctx, bulk.executeRequest); err != nil {
+		return nil, err
 	}
 	for _, split := range r.splits {
 		if r.options.Verify && split.State == SplitCompleted {

@@ -84,6 +84,10 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 		printField(output, "Seat maps", "%s served, p99 %.1f ms, %d failed",
 			formatRate(scans.ServedPerSecond), scans.P99Ms, scans.FailedCount)
 	}
+	if watch := r.Watch; watch != nil {
+		printField(output, "Watchers", "%d events, lag p50 %.1f ms, p99 %.1f ms; %d expiries, lag p99 %.1f ms",
+			watch.EventCount, watch.LagP50Ms, watch.LagP99Ms, watch.ExpiryCount, watch.ExpiryLagP99Ms)
+	}
 	if n := r.Neighbor; n != nil {
 		printField(output, "Quiet neighbor", "%s applied, p99 %.1f ms, worst second %.1f ms, %d failed",
 			formatRate(n.AppliedPerSecond), n.P99Ms, n.WorstSecondP99Ms, n.FailedCount)

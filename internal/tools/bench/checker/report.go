@@ -24,6 +24,8 @@ const (
 	CorruptAnswer   Kind = "corrupt_answer"
 	PartialCheckout Kind = "partial_checkout"
 	SplitMismatch   Kind = "split_mismatch"
+	WatchGap        Kind = "watch_gap"
+	WatchOrder      Kind = "watch_order"
 )
 
 const maxExamplesPerKind = 3

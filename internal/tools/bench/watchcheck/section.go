@@ -1,0 +1,185 @@
+// Package watchcheck checks the events of watchers against the acknowledged writes and a final scan, and measures their lag.
+package watchcheck
+
+import (
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/bench/checker"
+)
+
+// Section checks all watchers of one key range. It is safe for concurrent use.
+type Section struct {
+	report *checker.Report
+
+	mutex sync.Mutex
+	// Keys are numbered, so that each watcher's state has no pointers for the garbage collector to follow.
+	keys       []string
+	keyIndexes map[string]int
+	// watcherRows has each watcher's map of the range, by key index, and finalRows that of the final scan.
+	watcherRows []map[int]row
+	finalRows   map[int]row
+	puts        map[putID]put
+	statistics  Statistics
+}
+
+// row is a key's last record. It remains after a deletion or an expiry.
+type row struct {
+	version              uint64
+	checksum             uint32
+	isPresent, isExpired bool
+}
+
+type putID struct {
+	keyIndex int
+	version  uint64
+}
+
+// put joins a write's acknowledgement with its events, which arrive in either order.
+type put struct {
+	Acknowledgement
+	eventCount        int
+	hasReplacedRecord bool
+}
+
+// Acknowledgement describes an applied write that left a record.
+type Acknowledgement struct {
+	UnixMicros int64
+	// IsMeasured includes the write in Statistics.PutLags.
+	IsMeasured bool
+	// WasAbsent means that the write's condition required an absent key.
+	WasAbsent bool
+}
+
+// Statistics describes the events other than existing records.
+type Statistics struct {
+	EventCount int64
+	// The lags are in microseconds, from the acknowledgement and from the end of the TTL. An earlier event counts as zero.
+	PutLags, ExpiryLags *hdrhistogram.Histogram
+}
+
+// NewStatistics returns empty Statistics.
+func NewStatistics() Statistics {
+	return Statistics{PutLags: hdrhistogram.New(1, maxLagMicros, 2), ExpiryLags: hdrhistogram.New(1, maxLagMicros, 2)}
+}
+
+const maxLagMicros = int64(time.Hour / time.Microsecond)
+
+func recordLag(lags *hdrhistogram.Histogram, micros int64, count int) {
+	_ = lags.RecordValues(min(max(micros, 0), maxLagMicros), int64(count)) // in range
+}
+
+// NewSection returns a Section that adds its violations to report.
+func NewSection(watcherCount int, report *checker.Report) *Section {
+	s := &Section{report: report, keyIndexes: map[string]int{}, finalRows: map[int]row{}, puts: map[putID]put{}, statistics: NewStatistics()}
+	for range watcherCount {
+		s.watcherRows = append(s.watcherRows, map[int]row{})
+	}
+	return s
+}
+
+func (s *Section) internKey(key string) int {
+	index, exists := s.keyIndexes[key]
+	if !exists {
+		index = len(s.keys)
+		s.keyIndexes[key], s.keys = index, append(s.keys, key)
+	}
+	return index
+}
+
+func (s *Section) reportViolation(kind checker.Kind, keyIndex int, format string, arguments ...any) {
+	s.report.Add([]byte(s.keys[keyIndex]), &checker.Violation{Kind: kind, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+// RecordAcknowledgement makes CheckCompleteness expect an event of the write from every watcher.
+func (s *Section) RecordAcknowledgement(key string, version uint64, acknowledgement Acknowledgement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	id := putID{s.internKey(key), version}
+	write := s.puts[id]
+	if write.Acknowledgement = acknowledgement; write.IsMeasured {
+		recordLag(s.statistics.PutLags, 0, write.eventCount)
+	}
+	s.puts[id] = write
+}
+
+// ApplyEvents updates a watcher's map with events that it received at now.
+func (s *Section) ApplyEvents(watcherIndex int, events []client.Event, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	rows := s.watcherRows[watcherIndex]
+	for _, event := range events {
+		keyIndex := s.internKey(event.Key)
+		previous, next := rows[keyIndex], row{version: event.Version, checksum: crc32.ChecksumIEEE(event.Value), isPresent: true}
+		isInOrder := true
+		switch event.Kind {
+		case client.EventExisting:
+			isInOrder = previous == row{}
+		case client.EventDelete:
+			next = row{version: previous.version}
+		case client.EventExpire:
+			isInOrder = previous == next
+			next.isPresent, next.isExpired = false, true
+			recordLag(s.statistics.ExpiryLags, now.Sub(event.ExpiresAt).Microseconds(), 1)
+		default:
+			isInOrder = next.version > previous.version
+			s.recordPutEvent(putID{keyIndex, event.Version}, previous.isPresent, now)
+		}
+		if !isInOrder {
+			s.reportViolation(checker.WatchOrder, keyIndex, "watcher %d received %v of version %d after %+v", watcherIndex, event.Kind, event.Version, previous)
+		}
+		if rows[keyIndex] = next; event.Kind != client.EventExisting {
+			s.statistics.EventCount++
+		}
+	}
+}
+
+func (s *Section) recordPutEvent(id putID, hasReplacedRecord bool, now time.Time) {
+	write := s.puts[id]
+	write.eventCount, write.hasReplacedRecord = write.eventCount+1, write.hasReplacedRecord || hasReplacedRecord
+	if s.puts[id] = write; write.IsMeasured {
+		recordLag(s.statistics.PutLags, now.UnixMicro()-write.UnixMicros, 1)
+	}
+}
+
+// RecordFinalScan stores the range's records, as read after the last write.
+func (s *Section) RecordFinalScan(records []*pb.Record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range records {
+		s.finalRows[s.internKey(string(record.Key))] = row{version: record.Version, checksum: crc32.ChecksumIEEE(record.Value), isPresent: true}
+	}
+}
+
+// CheckCompleteness reports missing events, and adds the section's statistics to total.
+// Every watcher must have received the changes and expiries until the end of the final scan.
+func (s *Section) CheckCompleteness(total *Statistics) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, write := range s.puts {
+		if write.eventCount < len(s.watcherRows) {
+			s.reportViolation(checker.WatchGap, id.keyIndex, "%d of %d watchers received version %d", write.eventCount, len(s.watcherRows), id.version)
+		}
+		if write.WasAbsent && write.hasReplacedRecord {
+			s.reportViolation(checker.WatchGap, id.keyIndex, "version %d was written to an absent key, but no deletion or expiry preceded its event", id.version)
+		}
+	}
+	for watcherIndex, rows := range s.watcherRows {
+		for keyIndex := range s.keys {
+			actual, expected := rows[keyIndex], s.finalRows[keyIndex]
+			hasExpiredSinceScan := actual.isExpired && actual.version == expected.version
+			if actual != expected && (actual.isPresent || expected.isPresent) && !hasExpiredSinceScan {
+				s.reportViolation(checker.WatchGap, keyIndex, "watcher %d has %+v, and the final scan %+v", watcherIndex, actual, expected)
+			}
+		}
+	}
+	total.EventCount += s.statistics.EventCount
+	total.PutLags.Merge(s.statistics.PutLags)
+	total.ExpiryLags.Merge(s.statistics.ExpiryLags)
+}
