@@ -128,3 +128,19 @@ func TestChildrenOnOneNodeDivideItsInitialCredit(t *testing.T) {
 	}
 	require.Equal(t, map[uint64]uint32{3: credit.InitialCost / 2, 4: credit.InitialCost / 2}, costs)
 }
+
+func TestSplitRepeatsNoWriteThatABusyParentStillHolds(t *testing.T) {
+	f, first := newFixtureWithoutCredit(t)
+	write := newPut(2, "b")
+	write.Txn.WriteId = &pb.WriteID{ClientHigh: 1, ClientLow: 1, Sequence: 1, Watermark: 1, DeadlineMicros: 1}
+	f.submit(write)
+	f.grantPuts(first, 1)
+	held := f.takeMessage(1)
+	f.Routes.Update(newRoute(3, 2, 2, 2, "", "m"))
+	f.RunFor(2 * silenceTimeout)
+	f.ReceiveReply(&peerpb.ForwardReply{Probe: &peerpb.ForwardProbe{NodeId: 1}})
+	f.Tick()
+	f.RunFor(2 * pollInterval)
+	f.answer(held, applied)
+	f.requireOutcomes(map[uint64]pb.Outcome{1: pb.Outcome_OUTCOME_APPLIED, 2: pb.Outcome_OUTCOME_APPLIED})
+}

@@ -21,6 +21,9 @@ const (
 	// until it answers or suspectDuration passes. Once another node leads, the forward is lost.
 	silenceTimeout  = 200 * time.Millisecond
 	suspectDuration = 5 * time.Second
+	// The leader of an overloaded shard that has split gets busyParentTimeout to answer or return
+	// its calls. Repeating them would add to the overload, and leave every write in doubt.
+	busyParentTimeout = 3 * silenceTimeout
 )
 
 var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's leader did not answer"}
@@ -285,6 +288,9 @@ func (f *forwarder) isMisdirected(pending *forward, c *call, route *pb.Route, no
 	isNewer := route.Term > pending.route.Term || route.Shard.Id != pending.route.Shard.Id
 	switch {
 	case route.LeaderNodeId == uint64(pending.node):
+		return false
+	case route.Shard.Id != pending.route.Shard.Id && pending.flow != nil && pending.flow.queue != nil &&
+		now-pending.time < busyParentTimeout && !f.isSilent(pending, now):
 		return false
 	case isNewer && route.LeaderNodeId != 0:
 		return c.isRepeatable() || f.isSilent(pending, now)
