@@ -207,3 +207,15 @@ func TestRelayReturnsToSuspectLeaderWhoseFirstProbeWasLost(t *testing.T) {
 		s.Less(s.Elapsed()-start, 500*time.Millisecond)
 	}, withNodeCount(4))
 }
+
+// The isolated node's routes still name itself as the leader.
+func TestNewClientsLeaveLeaderThatHasLongBeenIsolated(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Network.Isolate(s.leader)
+		isStopped := false
+		s.repeat(100*time.Millisecond, &isStopped, func() { s.NewSelectingClient().Submit(NewIncrement(leftKey)) })
+		s.RunFor(8 * time.Second)
+		isStopped = true
+		s.requireWritePause(maxWritePause)
+	}, withUniformDisks)
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -61,7 +62,8 @@ func (r *reachabilityCheck) isUnreachable(c *call, route *pb.Route) bool {
 	if c.request.Generation == 0 || c.forwarder != 0 || r.now-c.arrival < probeInterval {
 		return false
 	}
-	leastSilence, leaderSilence := holdTimeout, time.Duration(0)
+	const noOtherMember = time.Duration(math.MaxInt64)
+	leastSilence, leaderSilence := noOtherMember, time.Duration(0)
 	for _, member := range route.GetShard().GetReplicas() {
 		if member.NodeID() != r.forwarder.gateway.Self {
 			silence := r.measureSilence(member.NodeID())
@@ -70,8 +72,10 @@ func (r *reachabilityCheck) isUnreachable(c *call, route *pb.Route) bool {
 			}
 		}
 	}
-	// If the members are down, prompt failures would only multiply the retries.
-	return silenceTimeout <= leastSilence && leastSilence < holdTimeout || min(leaderSilence, r.now-c.arrival) >= leaderSilenceTimeout
+	age := r.now - c.arrival
+	// If the members are down, failures at once would only multiply the retries.
+	isIsolated := leastSilence != noOtherMember && leastSilence >= silenceTimeout && (leastSilence < holdTimeout || age >= probeInterval+silenceTimeout)
+	return isIsolated || min(leaderSilence, age) >= leaderSilenceTimeout
 }
 
 // checkReachability runs check under forwarder.mu, and then sends its probes.

@@ -182,6 +182,9 @@ func (n *Node) recordShardFailure(shard ids.ShardID, now time.Duration) {
 	} else if hasEnded(shard, n.shardFailures[shard]) {
 		maps.DeleteFunc(n.shardFailures, hasEnded)
 	}
+	if n.shardFailures[shard].firstTime == 0 {
+		n.failedShardCount, n.shardFailureTime = n.failedShardCount+1, now
+	}
 	n.shardFailures[shard] = failureSeries{cmp.Or(n.shardFailures[shard].firstTime, now), now}
 }
 
@@ -213,8 +216,12 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	for _, route := range response.Routes {
 		hasNewRoute = s.LearnRoute(route) || hasNewRoute
 	}
+	if hasNewRoute {
+		s.routeUpdateTime = now
+	}
 	if call != nil && response.Failure == nil {
 		delete(node.getPrimary().shardFailures, call.GetShardID())
+		node.getPrimary().failedShardCount = 0
 	}
 	// The timeouts of all calls may be too short to see such a response.
 	if call == nil && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE && len(response.Routes) > 0 {
@@ -236,5 +243,5 @@ func (s *Selector) RecordUnavailable(call *Call, now time.Duration) {
 // leader is no evidence: it may predate the attempt, and a child's first route has term 0.
 func (s *Selector) hasNodeBeenElected(call *Call) bool {
 	route, node := s.findRoute(call), call.Node.getPrimary()
-	return route.GetTerm() > call.route.GetTerm() && s.getLeader(route) == node && s.getLeader(call.route) != node
+	return call.route != nil && route.GetTerm() > call.route.GetTerm() && s.getLeader(route) == node && s.getLeader(call.route) != node
 }

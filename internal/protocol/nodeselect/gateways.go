@@ -121,11 +121,16 @@ func (s *Selector) appendGateways(nodes []*Node) []*Node {
 	return nodes
 }
 
+// seemsIsolated spares a client that uses many shards one failure for each.
+func (n *Node) seemsIsolated(now time.Duration) bool {
+	return n.failedShardCount > 1 && now-n.shardFailureTime < gatewayAvoidDuration
+}
+
 // findGateway returns the first usable gateway, or the second if the first leads over twice as much. It may return nil.
 func (s *Selector) findGateway(shard ids.ShardID, now time.Duration) (first *Node) {
 	for _, node := range s.appendGateways(make([]*Node, 0, 8)) {
 		switch {
-		case !node.isUsable(shard, gatewayAvoidDuration, now):
+		case !node.isUsable(shard, gatewayAvoidDuration, now), node.seemsIsolated(now):
 		case first == nil:
 			first = node
 		case first.getLeaderRate(now)/2 > node.getLeaderRate(now):

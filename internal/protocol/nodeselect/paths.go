@@ -168,7 +168,7 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 		return action
 	case path.pingTime == 0:
 		path.silenceStart = max(path.silenceStart, now-delay) // This process may have been paused.
-		return PathAction{PingTarget: s.beginPing(node, now)}
+		return PathAction{PingTarget: s.beginPing(node, now), MayRepeat: now-s.routeUpdateTime < 2*s.options.AttemptTimeout}
 	case sample.IsTransferring:
 		path.silenceStart = now
 	}
@@ -248,11 +248,21 @@ func (n *Node) IsAwaitingPong() bool { return n.path.pingTime != 0 }
 
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
-// ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
+// ClaimRepeat reports whether call's attempt, on an overtaken path or a deposed leader, ends as lost. Its node may
 // still hold it, so that spends the budget, unless the node has been silent for a whole AttemptTimeout,
 // which a queue on a shared link does not explain.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
+	if !path.isOvertaken {
+		return now-call.SentAt >= timeout/4 && s.isOnDeposedLeader(call) && s.options.Budget.Withdraw(retry.CauseFailover)
+	}
 	return now-path.silenceStart >= timeout && path.hasPromptAlternative ||
 		(call.RequestBytes <= MaxCheapRepeatBytes || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
+}
+
+// isOnDeposedLeader reports whether call was sent to a leader, and its key now has another. What cost
+// that node its leadership, such as packet loss, may also keep it from passing the request on.
+func (s *Selector) isOnDeposedLeader(call *Call) bool {
+	nodeID, route := uint64(call.Node.id), s.findRoute(call)
+	return call.route.GetLeaderNodeId() == nodeID && route.GetLeaderNodeId() != nodeID && route.GetTerm() > call.route.GetTerm()
 }

@@ -117,3 +117,20 @@ func TestOnlyConnectionIsRedialedLessAndLessOften(t *testing.T) {
 	}
 	require.InDelta(t, 9, dialCount, 1)
 }
+
+func TestLateAttemptLeavesOnlyADeposedLeader(t *testing.T) {
+	for _, isDeposed := range []bool{true, false} {
+		f := newFixture(1, 1, 2, 3)
+		f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
+		late, other := f.send("a"), f.send("a")
+		// A child's first leader has the term of its parent's last, which forwards its backlog.
+		child := newRoute(3, 2, "", "m", 2, 1, 3)
+		if isDeposed {
+			child.Term++
+		}
+		f.RecordResponse(other.Node, other, &pb.Response{Id: 2, Routes: []*pb.Route{child}}, f.now)
+		f.now += 300 * time.Millisecond
+		require.True(t, f.CheckPath(late.Node, PathSample{}, f.now).MayRepeat)
+		require.Equal(t, isDeposed, f.ClaimRepeat(late, f.now))
+	}
+}

@@ -67,6 +67,9 @@ type nodeState struct {
 	path          pathState
 	advice        advice
 	shardFailures map[ids.ShardID]failureSeries
+	// failedShardCount shards have failed since the node last served any, the last at shardFailureTime.
+	failedShardCount int
+	shardFailureTime time.Duration
 	// isInitial is set for a connection that no request asked for.
 	isInitial bool
 	lastUsed  time.Duration
@@ -106,8 +109,8 @@ type Selector struct {
 	paths pathWatcher
 	grant directGrant
 	// gateways are as a node last ranked them.
-	gateways                    []ids.NodeID
-	homeRepairTime, bulkEndTime time.Duration
+	gateways                                     []ids.NodeID
+	homeRepairTime, bulkEndTime, routeUpdateTime time.Duration
 }
 
 // New returns a Selector with no route and no connection.
