@@ -40,7 +40,39 @@ func (d *dispatcher) sendAttempt(call *call, now time.Duration) {
 		d.updateWriteID(call, inDoubt, now)
 	}
 	d.effects.addAttempt(call)
-	d.schedule.wakeCallAt(call, now+nodeselect.LiveTimeoutFactor*call.retry.GetAttemptTimeout(d.config.AttemptTimeout))
+	d.scheduleAttemptCheck(call, now)
+}
+
+func (d *dispatcher) getAttemptDeadline(call *call) time.Duration {
+	return call.SentAt + nodeselect.LiveTimeoutFactor*call.retry.GetAttemptTimeout(d.config.AttemptTimeout)
+}
+
+func (d *dispatcher) scheduleAttemptCheck(call *call, now time.Duration) {
+	d.schedule.wakeCallAt(call, min(d.selector.GetAttemptCheckTime(&call.Call, now), d.getAttemptDeadline(call)))
+}
+
+func (d *dispatcher) checkAttempt(call *call, now time.Duration) {
+	action := nodeselect.AttemptAction{MustRepeat: true}
+	if now < d.getAttemptDeadline(call) {
+		action = d.selector.CheckAttempt(&call.Call, now)
+	} else if call.connection.isProcessLate || call.Node.IsAwaitingPong() {
+		// The response may be on its way. The check of the connection decides.
+		d.schedule.wakeCallAt(call, now+d.config.AttemptTimeout/3)
+		return
+	}
+	if action.MustRepeat {
+		d.abandonAttempt(call, now)
+		return
+	}
+	if d.scheduleAttemptCheck(call, now); action.Query != nil {
+		d.sendQuery(action.QueryTarget, action.Query)
+	}
+}
+
+// sendQuery sends a request of the selector for which no call waits.
+func (d *dispatcher) sendQuery(node *nodeselect.Node, query *pb.Request) {
+	sender := &d.connections[node.Index].sender
+	d.effects.addTask(func() { sender.sendQuery(query) })
 }
 
 // updateWriteID changes only Watermark and InDoubt once an attempt may have applied.
@@ -88,7 +120,7 @@ func (d *dispatcher) handleResponses(connection *connection, responses []*pb.Res
 		connection.attempts.prefetchCall(response.Id)
 	}
 	for _, response := range responses {
-		if response.Id != nodeselect.PingID {
+		if response.Id != nodeselect.PingID && response.Id != nodeselect.LeaderQueryID {
 			connection.responseCount++
 		}
 		if call := connection.attempts.findCall(response.Id); call == nil {

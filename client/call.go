@@ -139,11 +139,8 @@ func (d *dispatcher) advanceCall(call *call, now time.Duration) {
 		d.abortCall(call, "timed out")
 	case call.connection == nil:
 		d.sendAttempt(call, now)
-	case call.connection.isProcessLate || call.Node.IsAwaitingPong():
-		// The response may be on its way. The check of the connection decides.
-		d.schedule.wakeCallAt(call, now+d.config.AttemptTimeout/3)
 	default:
-		d.abandonAttempt(call, now)
+		d.checkAttempt(call, now)
 	}
 }
 

@@ -72,7 +72,7 @@ func (d *dispatcher) applyCheck(check connectionCheck, now time.Duration) {
 	check.isProcessLate = check.sample.IsProcessLate
 	action := d.selector.CheckPath(check.node, check.sample, now)
 	if action.PingTarget != nil {
-		d.effects.addTask(d.connections[action.PingTarget.Index].sender.sendPing)
+		d.sendQuery(action.PingTarget, nodeselect.NewPing())
 	}
 	switch {
 	case action.MustClose:

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 )
 
 func TestSocketsAreServedWhileClientMutexIsHeld(t *testing.T) {
@@ -27,7 +28,7 @@ func TestSocketsAreServedWhileClientMutexIsHeld(t *testing.T) {
 				for _, attempt := range attempts {
 					attempt.respond(newApplied())
 				}
-				c.connections[0].sender.sendPing()
+				c.connections[0].sender.sendQuery(nodeselect.NewPing())
 				require.Eventually(t, func() bool {
 					c.inbox.mutex.Lock()
 					defer c.inbox.mutex.Unlock()

@@ -151,6 +151,8 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 			var response *pb.Response
 			if routes := n.routes.Load(); request.GetRoutes == nil {
 				response = handle(exchange{request, nodeIndex, send})
+			} else if request.Id == nodeselect.LeaderQueryID {
+				response = newApplied()
 			} else if request.Id == nodeselect.PingID {
 				n.pingCount.Add(1)
 				response = newApplied()

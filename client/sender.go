@@ -12,7 +12,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -121,9 +120,8 @@ func (s *sender) setQueue(queue []*encodedBatch) {
 	s.isFull.Store(len(queue) >= maxQueuedBatchCount)
 }
 
-func (s *sender) sendPing() {
-	ping, now := nodeselect.NewPing(), readClock()
-	if s.enqueueRequest(ping, ping.SizeVT(), now+maxReadTimeout, now) {
+func (s *sender) sendQuery(query *pb.Request) {
+	if now := readClock(); s.enqueueRequest(query, query.SizeVT(), now+maxReadTimeout, now) {
 		s.flush()
 	}
 }

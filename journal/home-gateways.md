@@ -55,6 +55,23 @@ Three real nodes, `tbf` with a queue of 200 ms on the client's link, 13 s of eac
 
 Letting a path that overtakes another end its own bypass made LOAD-33's case time out in 3 of 4 runs: an idle slow link answers a ping sooner than a full fast one.
 
+## Two regressions that no test showed
+
+Older reproductions on real processes found them.
+
+**A lasting isolation.** A gateway reported it promptly for only 2 s, so writes took 2.1 s from then on, and 4.2 s if the client had no route and took the stale one for an election. The report now continues, after 0.3 s for each request: the slowest write took 0.84 s.
+
+**A leader that loses 40% of its packets at a cutover.** Its pings often get through, while it holds requests that it cannot pass on. The probes had found its successor. Each row adds to the one before.
+
+| Client | Trials over 2 s | Median; slowest, s |
+|---|---|---|
+| 7502f6a | 0 of 48 | 0.76; 1.4 |
+| Repeats on a deposed leader, if it happens to learn of one | 1 of 18 | 1.28; 3.4 |
+| Asks for routes while it bypasses a leader. If busy, pings every 125 ms, and repeats a small backlog as it leaves | 1 of 24 | 1.05; 2.3 |
+| Asks another node's cache for the route of a late request, as a gateway does | 0 of 48 | 0.92; 1.8 |
+
+Only clients that send to leaders do any of this. The table of slow links predates it.
+
 ## Who may send to leaders
 
 The design had each node grant connections to its busiest clients. That needs state for each connection, and a dial to ask. Instead, each node publishes its clients' rate times the number of nodes, over the bound. Only that many clients can each have such a share. A client compares its total rate, not that for one leader: otherwise a heavy client of 1,000 nodes would send everything through one gateway.
@@ -83,7 +100,7 @@ The medians cross at about 256 clients, which is the bound. It was not measured 
 
 - A gateway's idle core spends 25 to 50 us on a request, probably on wake-ups; it was not profiled. On a cluster that is short of CPU as a whole, that matters.
 - A client learns its gateways only in a handshake, so long-lived clients do not move to new nodes.
-- A node whose task queue is stuck, but which answers pings, holds a request for 8 s. The probes left it sooner.
+- A node whose task queue is stuck, but which answers pings, holds a home client's request for 8 s. The probes left it sooner.
 - Repeats after a closed connection are free, so on a downlink with a fraction of the needed bandwidth they reach a quarter of the writes.
 - Of seeds 2 to 21, the LOAD-3 test took 2.2 and 2.3 s in two, and "leader killed" 557 ms in one. The simulated client sees a reset only at its next check, which may explain the last.
 - Reads stay on a slow link for as long as they meet their deadlines.

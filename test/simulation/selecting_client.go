@@ -148,6 +148,34 @@ func (s *connectionSet) sendAttempt(k *call) {
 			k.endAttempt(response)
 		}
 	})
+	s.scheduleAttemptCheck(k, k.attemptNumber)
+}
+
+func (s *connectionSet) scheduleAttemptCheck(k *call, attemptNumber int) {
+	c := s.client.cluster
+	checkTime := s.GetAttemptCheckTime(&k.selection, c.Elapsed())
+	if checkTime == nodeselect.Never {
+		return
+	}
+	c.After(checkTime-c.Elapsed(), func() {
+		if k.attemptNumber != attemptNumber {
+			return
+		}
+		if action := s.CheckAttempt(&k.selection, c.Elapsed()); action.MustRepeat {
+			k.endAttempt(retry.NewLostResponse("no response"))
+		} else {
+			s.sendQuery(action.QueryTarget, action.Query)
+			s.scheduleAttemptCheck(k, attemptNumber)
+			s.scheduleWake()
+		}
+	})
+}
+
+// sendQuery does nothing if node is nil.
+func (s *connectionSet) sendQuery(node *nodeselect.Node, query *pb.Request) {
+	if connection := s.peers[node]; connection != nil {
+		s.client.exchange(connection.machine, query, func(response *pb.Response) { s.receiveResponse(node, connection, nil, response) })
+	}
 }
 
 // receiveResponse reports whether response has arrived. The loss of one breaks its connection.
@@ -171,11 +199,7 @@ func (s *connectionSet) checkPath(node *nodeselect.Node) {
 	}
 	now := s.client.cluster.Elapsed()
 	action := s.CheckPath(node, nodeselect.PathSample{}, now)
-	if connection := s.peers[action.PingTarget]; connection != nil {
-		s.client.exchange(connection.machine, nodeselect.NewPing(), func(response *pb.Response) {
-			s.receiveResponse(action.PingTarget, connection, nil, response)
-		})
-	}
+	s.sendQuery(action.PingTarget, nodeselect.NewPing())
 	if action.MustClose {
 		s.dropConnection(node)
 	} else if action.MayRepeat {

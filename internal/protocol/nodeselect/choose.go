@@ -74,8 +74,13 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	}
 	var node *Node
 	if call.isDirect = s.grant.allowsLeader(leader, now); call.isDirect {
-		// A route in each response would add to the queue of a link that the leader's path may share.
-		node, call.isDirect = s.findMember(call.route, leader, now), !leader.IsReady() || !leader.isBypassed(now)
+		node = s.findMember(call.route, leader, now)
+		if leader.IsReady() && leader.isBypassed(now) {
+			// Only some requests ask for its successor. A route in each response would fill a link that both paths share.
+			if call.isDirect = now >= leader.nextRouteRequestTime; call.isDirect {
+				leader.nextRouteRequestTime = now + s.GetPingDelay()/4
+			}
+		}
 	}
 	if node == nil {
 		node = s.findGateway(shard, now)
@@ -215,9 +220,6 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	s.recordResponseSize(response, now)
 	for _, route := range response.Routes {
 		hasNewRoute = s.LearnRoute(route) || hasNewRoute
-	}
-	if hasNewRoute {
-		s.routeUpdateTime = now
 	}
 	if call != nil && response.Failure == nil {
 		delete(node.getPrimary().shardFailures, call.GetShardID())

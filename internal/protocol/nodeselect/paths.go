@@ -23,6 +23,8 @@ const (
 	PingID = 0
 	// MaxCheapRepeatBytes bounds the requests whose repeats take little from a link that all paths share.
 	MaxCheapRepeatBytes = 32 << 10
+	// maxCheapRepeatCount requests are too few to be the backlog of an overloaded node.
+	maxCheapRepeatCount = 256
 	// LiveTimeoutFactor extends an attempt's timeout on a working path beyond the longest time that nodes hold a request.
 	LiveTimeoutFactor = 8
 	// A silent connection is closed after AttemptTimeout if it is the only one, and otherwise closeTimeoutFactor times later.
@@ -168,7 +170,7 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 		return action
 	case path.pingTime == 0:
 		path.silenceStart = max(path.silenceStart, now-delay) // This process may have been paused.
-		return PathAction{PingTarget: s.beginPing(node, now), MayRepeat: now-s.routeUpdateTime < 2*s.options.AttemptTimeout}
+		return PathAction{PingTarget: s.beginPing(node, now)}
 	case sample.IsTransferring:
 		path.silenceStart = now
 	}
@@ -181,7 +183,9 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 		action.PingTarget = s.comparePaths(node, now)
 		action.IsLeft = path.isOvertaken
 	}
-	action.MayRepeat = path.isOvertaken && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout)
+	// A lossy link is never silent for long, and its pings get through in the end.
+	isCheap := s.isBusy() && path.hasPromptAlternative && path.sentCount-path.answeredCount <= maxCheapRepeatCount
+	action.MayRepeat = path.isOvertaken && (isCheap || s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout)
 	return action
 }
 
@@ -200,6 +204,9 @@ func (s *Selector) getCloseTimeout(node *Node, now time.Duration) time.Duration 
 
 func (s *Selector) beginPing(node *Node, now time.Duration) *Node {
 	node.path.pingTime, node.path.lastCheckTime, node.path.nextPingTime = now, now, now+s.options.AttemptTimeout/2
+	if s.isBusy() { // Such clients are few.
+		node.path.nextPingTime = now + s.GetPingDelay()
+	}
 	s.countSent(node, now)
 	return node
 }
@@ -248,21 +255,11 @@ func (n *Node) IsAwaitingPong() bool { return n.path.pingTime != 0 }
 
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
-// ClaimRepeat reports whether call's attempt, on an overtaken path or a deposed leader, ends as lost. Its node may
+// ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
 // still hold it, so that spends the budget, unless the node has been silent for a whole AttemptTimeout,
 // which a queue on a shared link does not explain.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
-	if !path.isOvertaken {
-		return now-call.SentAt >= timeout/4 && s.isOnDeposedLeader(call) && s.options.Budget.Withdraw(retry.CauseFailover)
-	}
 	return now-path.silenceStart >= timeout && path.hasPromptAlternative ||
 		(call.RequestBytes <= MaxCheapRepeatBytes || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
-}
-
-// isOnDeposedLeader reports whether call was sent to a leader, and its key now has another. What cost
-// that node its leadership, such as packet loss, may also keep it from passing the request on.
-func (s *Selector) isOnDeposedLeader(call *Call) bool {
-	nodeID, route := uint64(call.Node.id), s.findRoute(call)
-	return call.route.GetLeaderNodeId() == nodeID && route.GetLeaderNodeId() != nodeID && route.GetTerm() > call.route.GetTerm()
 }

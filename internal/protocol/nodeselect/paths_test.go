@@ -122,15 +122,19 @@ func TestLateAttemptLeavesOnlyADeposedLeader(t *testing.T) {
 	for _, isDeposed := range []bool{true, false} {
 		f := newFixture(1, 1, 2, 3)
 		f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
-		late, other := f.send("a"), f.send("a")
+		f.runLoad(100, time.Second)
+		late := f.send("a")
+		f.now = f.GetAttemptCheckTime(late, f.now)
+		action := f.CheckAttempt(late, f.now)
+		require.False(t, action.MustRepeat)
+		require.NotNil(t, action.Query.GetRoutes)
+		require.NotSame(t, late.Node, action.QueryTarget)
 		// A child's first leader has the term of its parent's last, which forwards its backlog.
 		child := newRoute(3, 2, "", "m", 2, 1, 3)
 		if isDeposed {
 			child.Term++
 		}
-		f.RecordResponse(other.Node, other, &pb.Response{Id: 2, Routes: []*pb.Route{child}}, f.now)
-		f.now += 300 * time.Millisecond
-		require.True(t, f.CheckPath(late.Node, PathSample{}, f.now).MayRepeat)
-		require.Equal(t, isDeposed, f.ClaimRepeat(late, f.now))
+		f.RecordResponse(action.QueryTarget, nil, &pb.Response{Id: LeaderQueryID, Routes: []*pb.Route{child}}, f.now)
+		require.Equal(t, AttemptAction{MustRepeat: isDeposed}, f.CheckAttempt(late, f.now))
 	}
 }

@@ -68,8 +68,9 @@ type nodeState struct {
 	advice        advice
 	shardFailures map[ids.ShardID]failureSeries
 	// failedShardCount shards have failed since the node last served any, the last at shardFailureTime.
-	failedShardCount int
-	shardFailureTime time.Duration
+	failedShardCount     int
+	shardFailureTime     time.Duration
+	nextRouteRequestTime time.Duration
 	// isInitial is set for a connection that no request asked for.
 	isInitial bool
 	lastUsed  time.Duration
@@ -109,8 +110,8 @@ type Selector struct {
 	paths pathWatcher
 	grant directGrant
 	// gateways are as a node last ranked them.
-	gateways                                     []ids.NodeID
-	homeRepairTime, bulkEndTime, routeUpdateTime time.Duration
+	gateways                                         []ids.NodeID
+	homeRepairTime, bulkEndTime, nextLeaderQueryTime time.Duration
 }
 
 // New returns a Selector with no route and no connection.
