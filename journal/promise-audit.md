@@ -422,3 +422,32 @@ These probes were not kept:
 | 6. A transaction's own intents could fill the table | 40 changes of TTL of 1 MiB each: *overloaded* until the timeout | a limit of 16 MiB | invalid |
 
 What remains: a write is classified only after its first fetch, and a transaction has up to 128 prepares. Beside 1,000 callers that each read or conflict with 64 to 128 values of 1 MB, a plain put still took up to 2 s, though none failed. Not checked on real processes: wrong clocks, old disks, unsynced writes, TLS, watches over plain gRPC, and transactions during the last step of an upgrade.
+
+## Audit of the changes since 7502f6a
+
+A model that wrote none of them added four schedules to `test/replay`, which need a `-duration` of at least 1m. All runs had three cores of a busy machine, and commits up to a191797.
+The replay checks P1 to P3, exactly once, that *rejected* never applies, `SettledAt`, both bounds of a TTL, consistent backups and equal replicas.
+
+| Schedule | Runs | Applied writes | Result |
+|---|---|---|---|
+| Each fault inside an overload, with 200 clients on gateways | 2 | 334,009 | no violation, among 123,450 rejected writes |
+| Random upgrades and downgrades between faults, then the whole upgrade; twice with the client of 7502f6a | 5 | 1,251,739 | no violation; a node exited in the first |
+| A rolling upgrade on slow disks | 1 | 260,605 | no violation |
+| Outages of 12 to 32 s, some with an old disk | 1 | 254,158 | no violation |
+| Random faults, on nodes with the race detector | 1 | 27,969 | no violation or race |
+| Two killed and resumed commands of each import, with repeated keys, deletes, splits and faults | 2 | 93 imports | each key once, with its last line. A mark that forgets its position was caught in the first import |
+| `bench onsale` at 100,000/s offered and 29,540/s served, with five faults inside splits | 1 | 1,658,942 | no violation; pauses up to 0.71 s. It exited with 4, because only one or two replicas verified each split |
+| `test/faults` through gateways: 60 splits with 29 faults, and 20 trials of the pause (P4) | 2 | 44,174 in the first | no violation; pauses up to 1.02 s |
+
+900 new seeds of `TestRandomFaults` passed. Another cluster refused a bound certificate in ten commands of each release, and over plain gRPC.
+
+**Findings,** all fixed:
+
+- **The marker of compressed entries moved from 64 to 128.** It was defined as the limit of the effects' flags, and watches added a flag. A node of 7502f6a exited on a new leader's entry, and
+  the new release misread those of 7502f6a. No test saw it, because leaders compress only on a contended disk. The marker is now a literal, and `TestCompressedEntriesKeepTheReleasedFormat` holds bytes
+  that 7502f6a wrote. A comparison of both trees' constants with `go/types` found no other unintended change, but could not evaluate those that depend on an import.
+- [Resumed leaders](bug-limit-3-resumed-leader.md#third-fix-the-entries-that-no-checksum-covered) kept divergent entries during an upgrade, and beside truncated logs.
+- [The recovery of a lost shard](bug-ops-5-recovery-resurrects-rows.md) failed beside locks, and accepted another cluster's backup.
+
+**Not checked on real processes:** wrong clocks, which no flag injects; unsynced writes, full disks and a real virtual machine. The long outages do not assert that the log, and not a snapshot, did the catching up.
+By reading, `--lost-shards` probes each replica once, so a mistyped shard that is electing a leader at that moment passes for lost.

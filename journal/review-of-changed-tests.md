@@ -116,4 +116,7 @@ A model that wrote none of these changes listed every test that 7502f6a has and 
 | `TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode`, `TestOnlyRepairDoesNotYieldToSplit`, `TestLargeBacklogIsReplayedFasterThanItArrived` | Forced by a change of behavior. The second required SIZE-3 |
 | `TestClientsReturnToLeaderAfterSurge` | Its successor requires far less, because small clients now stay on their homes by design |
 | Import's tests | An expired last line under `--overwrite` now keeps an existing record. That is a change for users, and the changelog has it |
-| The known bugs of LOAD-28 and LOAD-33 | Deleted with the client's probes while the README still listed both. Reported to their author |
+| The known bugs of LOAD-28 and LOAD-33 | Deleted with the client's probes while the README still listed both. Their author has since closed both; the reviewer did not reproduce that |
+| a52ef94 | It lowers the bound of `TestHomeClientsLeaveLeaderOnlyDuringSurge` on direct writes from 20 of 400 to 5. That is still above the 1% that the surge allows |
+| The known bugs of LOAD-12 and CRASH-18 | They became ordinary tests |
+| `TestRandomFaultsWithWatchers`, `TestRandomFaultsWithFollowerReads` | Both are new, and went from 8 default seeds to 4 for CI's time. No failing seed was dropped, by their author's run |
