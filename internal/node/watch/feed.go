@@ -19,6 +19,9 @@ const (
 	followInterval = 5 * time.Millisecond
 	// A feed leaves a replica whose latest entry is over maxSourceLag old.
 	maxSourceLag = 2 * time.Second
+	// A query for the log's end that is unanswered after hedgeDelay also goes to the other replicas. Its
+	// source may be dead, cut off or removed from the shard, which until QueryTimeout looks like an idle shard.
+	hedgeDelay = 100 * time.Millisecond
 	// maxNodeIDs bounds position.nodeIDs.
 	maxNodeIDs = 12
 )
@@ -44,6 +47,8 @@ type feed struct {
 	sendTime     time.Duration
 	earlierCount int
 	cancelTimer  func()
+	// hedgeIDs are those of the copies of query that went to other nodes.
+	hedgeIDs []uint64
 }
 
 func (f *feed) removeDeparted() {
@@ -74,11 +79,41 @@ func (f *feed) sendQuery() {
 		}
 	}
 	query.Start, query.End = oldest.Start, oldest.End
-	h.queries[query.Id], f.query, f.sendTime, f.earlierCount = f, query, h.Runtime.Elapsed(), len(f.subscriptions)
+	h.queries[query.Id], f.query, f.sendTime, f.earlierCount = sentQuery{f, f.node}, query, h.Runtime.Elapsed(), len(f.subscriptions)
 	failQuery := func() { h.ReceiveReply(&peerpb.WatchReply{Id: query.Id}) }
 	if f.cancelTimer = h.Runtime.After(h.QueryTimeout, failQuery); !h.SendQuery(f.node, query) {
 		failQuery()
+	} else if f.kind == peerpb.WatchQuery_KIND_FOLLOW {
+		h.postAfter(hedgeDelay, func() { f.hedgeQuery(query, oldest) })
 	}
+}
+
+// hedgeQuery sends query, if it is still in flight, to the other candidates for oldest.
+func (f *feed) hedgeQuery(query *peerpb.WatchQuery, oldest position) {
+	h := f.hub
+	if _, isInFlight := h.queries[query.Id]; !isInFlight {
+		return
+	}
+	oldest.Start = query.Key
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(f.listCandidates(oldest)))) {
+		if node == 0 || node == f.node {
+			continue
+		}
+		hedge := query.CloneVT()
+		if hedge.Id = h.Runtime.Uint64(); h.SendQuery(node, hedge) {
+			h.queries[hedge.Id], f.hedgeIDs = sentQuery{f, node}, append(f.hedgeIDs, hedge.Id)
+		}
+	}
+}
+
+// endQuery makes the hub ignore further replies to the query in flight.
+func (f *feed) endQuery() {
+	for _, id := range f.hedgeIDs {
+		delete(f.hub.queries, id)
+	}
+	delete(f.hub.queries, f.query.Id)
+	f.hedgeIDs = nil
+	f.cancelTimer()
 }
 
 // listCandidates returns the nodes that may have the entry after p, best first. It may repeat some, and include zeros.
@@ -111,14 +146,18 @@ func (f *feed) rotateFirst() {
 	}
 }
 
-func (f *feed) receiveReply(reply *peerpb.WatchReply) {
+func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 	h, now := f.hub, f.hub.Runtime.Elapsed()
-	if f.cancelTimer(); reply.Status != peerpb.WatchReply_STATUS_SERVED {
+	isServed := reply.Status == peerpb.WatchReply_STATUS_SERVED
+	if !isServed && node != f.node {
+		return
+	}
+	if f.endQuery(); !isServed {
 		f.first.search.recordFailure(f.node, reply.Status, now)
 		f.sendQuery()
 		return
 	}
-	f.source, f.first.search = f.node, sourceSearch{}
+	f.source, f.first.search = node, sourceSearch{}
 	f.applyReply(reply)
 	if f.removeDeparted(); f.kind != peerpb.WatchQuery_KIND_FOLLOW {
 		f.rotateFirst()

@@ -48,13 +48,18 @@ type Hub struct {
 	Options
 	queue *env.Queue
 	feeds map[feedKey]*feed
-	// queries has the feeds with a query in flight, by the query's ID.
-	queries map[uint64]*feed
+	// queries has those in flight, by ID.
+	queries map[uint64]sentQuery
+}
+
+type sentQuery struct {
+	feed *feed
+	node ids.NodeID
 }
 
 // NewHub returns a Hub without watchers.
 func NewHub(options Options) *Hub {
-	return &Hub{Options: options, queue: env.NewQueue(options.Runtime), feeds: map[feedKey]*feed{}, queries: map[uint64]*feed{}}
+	return &Hub{Options: options, queue: env.NewQueue(options.Runtime), feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}}
 }
 
 // Open returns a watcher, which starts with its first Next. request must not change. An error is a gRPC status.
@@ -83,9 +88,8 @@ func (h *Hub) Open(request *pb.WatchRequest) (*Watcher, error) {
 // ReceiveReply takes ownership of reply.
 func (h *Hub) ReceiveReply(reply *peerpb.WatchReply) {
 	h.queue.Post(func() {
-		if f := h.queries[reply.Id]; f != nil {
-			delete(h.queries, reply.Id)
-			f.receiveReply(reply)
+		if sent, isInFlight := h.queries[reply.Id]; isInFlight {
+			sent.feed.receiveReply(sent.node, reply)
 		}
 	})
 }
