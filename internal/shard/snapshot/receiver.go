@@ -1,14 +1,11 @@
 package snapshot
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,11 +20,7 @@ const (
 	syncBytes = 512 << 10
 	// maxUnverifiedCount bounds the open files, and keeps them in the page cache until they are verified.
 	maxUnverifiedCount = windowChunks
-	// rereadBytes at a time keep the disk busy.
-	rereadBytes = 8 * chunkBytes
 )
-
-var rereadBuffers = sync.Pool{New: func() any { return new([rereadBytes]byte) }}
 
 type receiver struct {
 	*Transfer
@@ -54,18 +47,6 @@ type receiver struct {
 	verifiedCount int
 	// digests describes the chunks that were written to each file.
 	digests map[string]fileDigest
-}
-
-// fileDigest is the size of a file, and the CRC-32C of its chunks' checksums.
-type fileDigest struct {
-	size     int64
-	checksum uint32
-}
-
-func (d *fileDigest) addChunk(size int, checksum uint32) {
-	if size > 0 {
-		d.size, d.checksum = d.size+int64(size), crc32.Update(d.checksum, checksumTable, binary.LittleEndian.AppendUint32(nil, checksum))
-	}
 }
 
 // ListFileNames returns the sorted names of the files that form the store of a transfer's last offer.
@@ -244,51 +225,6 @@ func (r *receiver) verifyNextFile() {
 		r.pull()
 		return r.verifyOrInstall()
 	})
-}
-
-// rereadAndInstall compares each of names with what was received, and then installs
-// the store. A file waits on the disk for the whole transfer, and a move deletes
-// an intact replica in exchange for this one.
-func (r *receiver) rereadAndInstall(names []string) error {
-	if len(names) == 0 {
-		return r.install()
-	}
-	path, expected := r.FS.PathJoin(r.getDirectory(), names[0]), r.digests[names[0]]
-	r.runStep(func(done func(error)) {
-		r.Runtime.Go(func() {
-			err := checkFileDigest(r.FS, path, expected)
-			if err != nil {
-				r.Logger.Warn("discarding a received snapshot", "error", err)
-			}
-			done(err)
-		})
-	}, func() error { return r.rereadAndInstall(names[1:]) })
-	return nil
-}
-
-func checkFileDigest(fs vfs.FS, path string, expected fileDigest) error {
-	file, err := fs.Open(path, vfs.SequentialReadsOption)
-	if err != nil {
-		return err
-	}
-	var actual fileDigest
-	buffer := rereadBuffers.Get().(*[rereadBytes]byte)
-	defer rereadBuffers.Put(buffer)
-	for err == nil {
-		var size int
-		size, err = file.ReadAt(buffer[:min(max(expected.size-actual.size+1, chunkBytes), rereadBytes)], actual.size)
-		for chunk := range slices.Chunk(buffer[:size], chunkBytes) {
-			actual.addChunk(len(chunk), crc32.Checksum(chunk, checksumTable))
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	if err = errors.Join(err, file.Close()); err == nil && actual != expected {
-		return fmt.Errorf("snapshot file %s has %d bytes with checksum %08x; expected %d bytes with checksum %08x",
-			path, actual.size, actual.checksum, expected.size, expected.checksum)
-	}
-	return err
 }
 
 func (r *receiver) install() error {

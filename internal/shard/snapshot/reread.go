@@ -1,0 +1,89 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// rereadBytes at a time keep the disk busy.
+	rereadBytes = 8 * chunkBytes
+	// Nothing overlaps the rereading, so idle nodes take idleRereadCount files at once.
+	idleRereadCount = 4
+)
+
+var rereadBuffers = sync.Pool{New: func() any { return new([rereadBytes]byte) }}
+
+// fileDigest is the size of a file, and the CRC-32C of its chunks' checksums.
+type fileDigest struct {
+	size     int64
+	checksum uint32
+}
+
+func (d *fileDigest) addChunk(size int, checksum uint32) {
+	if size > 0 {
+		d.size, d.checksum = d.size+int64(size), crc32.Update(d.checksum, checksumTable, binary.LittleEndian.AppendUint32(nil, checksum))
+	}
+}
+
+// rereadAndInstall compares each of names with what was received, and then installs
+// the store. A file waits on the disk for the whole transfer, and a move deletes
+// an intact replica in exchange for this one.
+func (r *receiver) rereadAndInstall(names []string) error {
+	if len(names) == 0 {
+		return r.install()
+	}
+	batch := names[:1]
+	if r.pacer.isUnlimited {
+		batch = names[:min(idleRereadCount, len(names))]
+	}
+	r.runStep(func(done func(error)) {
+		results := make([]error, len(batch))
+		var finishedCount atomic.Int64
+		for index, name := range batch {
+			path, expected := r.FS.PathJoin(r.getDirectory(), name), r.digests[name]
+			r.Runtime.Go(func() {
+				if results[index] = checkFileDigest(r.FS, path, expected); results[index] != nil {
+					r.Logger.Warn("discarding a received snapshot", "error", results[index])
+				}
+				if int(finishedCount.Add(1)) == len(batch) {
+					done(errors.Join(results...))
+				}
+			})
+		}
+	}, func() error { return r.rereadAndInstall(names[len(batch):]) })
+	return nil
+}
+
+func checkFileDigest(fs vfs.FS, path string, expected fileDigest) error {
+	file, err := fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	var actual fileDigest
+	buffer := rereadBuffers.Get().(*[rereadBytes]byte)
+	defer rereadBuffers.Put(buffer)
+	for err == nil {
+		var size int
+		size, err = file.ReadAt(buffer[:min(max(expected.size-actual.size+1, chunkBytes), rereadBytes)], actual.size)
+		for chunk := range slices.Chunk(buffer[:size], chunkBytes) {
+			actual.addChunk(len(chunk), crc32.Checksum(chunk, checksumTable))
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if err = errors.Join(err, file.Close()); err == nil && actual != expected {
+		return fmt.Errorf("snapshot file %s has %d bytes with checksum %08x; expected %d bytes with checksum %08x",
+			path, actual.size, actual.checksum, expected.size, expected.checksum)
+	}
+	return err
+}
