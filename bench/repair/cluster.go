@@ -80,6 +80,16 @@ func sumNodeCPUSeconds() (seconds float64) {
 	return seconds
 }
 
+// waitUntilIdle lets the flushes, compactions and deletions of one step end before the next.
+func waitUntilIdle() {
+	const interval, maxIdleCoreCount = 2 * time.Second, 0.1
+	for isIdle := false; !isIdle; {
+		startSeconds := sumNodeCPUSeconds()
+		time.Sleep(interval)
+		isIdle = sumNodeCPUSeconds()-startSeconds < maxIdleCoreCount*interval.Seconds()
+	}
+}
+
 func (c cluster) measureIdleMove(ctx context.Context, name string, shard uint64, from, to int) error {
 	evictFiles(c.listTables(1, shard))
 	evictFiles(c.listTables(0, shard))

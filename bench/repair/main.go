@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log"
 	"strings"
-	"time"
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/bench"
@@ -32,11 +31,7 @@ var (
 	nodeArguments = flag.String("node-arguments", "", "added to each `node start`")
 )
 
-const (
-	shardID = 2
-	// settleDuration lets the flushes, compactions and deletions of one step end before the next.
-	settleDuration = 2 * time.Second
-)
+const shardID = 2
 
 func main() {
 	flag.Parse()
@@ -78,7 +73,7 @@ func run(ctx context.Context) (err error) {
 		if err := step(); err != nil {
 			return err
 		}
-		time.Sleep(settleDuration)
+		waitUntilIdle()
 	}
 	return c.verifyShard(ctx, childID)
 }
