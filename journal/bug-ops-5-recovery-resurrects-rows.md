@@ -17,12 +17,13 @@ verification and restore are unchanged. The operator names the shards, so that a
 
 **Test.** `TestDocumentedRecoveryRollsBackOnlyLostShards` takes the commands from docs/recovery.md. A shard splits after the backup, and only one child is lost.
 
-**Three more faults,** which another model found:
+**Four more faults,** which another model found:
 
 | Fault | Fix |
 |---|---|
 | With transactions across shards running at the loss, the backup failed after a minute. Their locks in surviving shards wait for a lost home, and a per-shard read refuses a shard with locks | The read names the lost shards, and takes those intents as aborted, which agrees with the home's return to the earlier backup. One that had been released in only some partitions stays torn |
 | That refusal also made a surviving shard with locks pass for lost, so a mistyped ID rolled it back | The probe ignores all locks |
+| So did a shard that was electing a leader during the single probe | It must serve nothing for 10 s |
 | `--fill-from` accepted another cluster's backup, and put its records into the lost ranges | The manifest names its cluster, outside the digest so that 7502f6a still verifies it. `--fill-cluster-id` exists because a restored cluster's only backup may be its predecessor's |
 
 **What remains.**

@@ -450,4 +450,4 @@ The replay checks P1 to P3, exactly once, that *rejected* never applies, `Settle
 - [The recovery of a lost shard](bug-ops-5-recovery-resurrects-rows.md) failed beside locks, and accepted another cluster's backup.
 
 **Not checked on real processes:** wrong clocks, which no flag injects; unsynced writes, full disks and a real virtual machine. The long outages do not assert that the log, and not a snapshot, did the catching up.
-By reading, `--lost-shards` probes each replica once, so a mistyped shard that is electing a leader at that moment passes for lost.
+By reading, `--lost-shards` probed each replica once, so a mistyped shard that was electing a leader passed for lost. It now probes for 10 s.

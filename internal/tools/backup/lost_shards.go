@@ -20,6 +20,12 @@ import (
 // parallelProbeCount lost shards are probed at once, since each lost node takes a dial timeout.
 const parallelProbeCount = 32
 
+// A shard counts as lost only if it serves nothing for minOutageDuration, which outlasts an election.
+const (
+	minOutageDuration = 10 * time.Second
+	probeInterval     = 500 * time.Millisecond
+)
+
 // unknownClusterID stands for the cluster of a backup that 7502f6a or an earlier release wrote.
 const unknownClusterID = "unknown"
 
@@ -71,6 +77,21 @@ func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, dire
 
 // checkShardIsLost keeps a mistyped ID from rolling back a range whose data still exists.
 func checkShardIsLost(ctx context.Context, cluster Source, route *pb.Route) error {
+	deadline := time.Now().Add(minOutageDuration)
+	for {
+		isLastProbe := !time.Now().Before(deadline)
+		if err := checkNoReplicaServes(ctx, cluster, route); err != nil || isLastProbe {
+			return err
+		}
+		select {
+		case <-time.After(probeInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func checkNoReplicaServes(ctx context.Context, cluster Source, route *pb.Route) error {
 	// An unbounded range holds every home, so no lock makes a shard that serves look unavailable.
 	request := &pb.ReadShardRequest{Start: route.Shard.Start, LostShards: []*pb.Shard{{}}}
 	for _, node := range listReplicaNodes([]*pb.Route{route}) {
