@@ -96,8 +96,27 @@ The medians cross at about 256 clients, which is the bound. It was not measured 
 | 3,000 clients, 35,000/s on four nodes; one killed 1 s into the surge, three runs: 0.27-0.57 s | 1.002-1.007 | 164-221 | 0 |
 | The same with no fault; with clients of 7502f6a; nodes of 7502f6a; both | 1 | 0; 1,315; 1,528; 2,338 | 0 |
 
+## Lossy and capped nodes behind gateways (open)
+
+LOAD-3's simulation passes, but real processes do not. Five nodes that each receive 9,000 packets a second, 400 clients, 7,000 writes/s, and one fault of 4 s at a split into 8. Cells are each trial's slowest write, in seconds.
+
+| Fault | 7502f6a | Now, with the first change below | Now, three clusters on the six cores |
+|---|---|---|---|
+| The leader sends 1 Mbit/s | 1.0, 1.1, 1.3, 2.8 | 1.4, 1.8, 1.9, 2.2 | 1.2 to 10; 6 of 8 over 2 |
+| The leader loses 40% | 1.2, 3.7 | 1.5, 2.5 | 1.6 to 2.6 |
+| A gateway loses 40% | 1.0, 1.1 | **1.5, 3.1** | 2.0 to 2.2 |
+
+The last row is a regression. The likely cause, not traced: enough of that gateway's pings and probes get through, while single requests wait for TCP's retransmissions. Two changes to the client were tried and dropped:
+
+1. Ping again at once after a slow answer, and let every client repeat a small backlog as it leaves.
+2. Also ping after any 250 ms of silence, and stay away for 10 s. Five of 8 trials still exceeded 2 s, and one timed out.
+
+Not tried: a node that finds itself lossy or slow, as it does for its leaderships, says so in each batch, and returns the requests that it holds.
+
 ## What remains
 
+- The bound is approximate. A node with few clients publishes a low rate, so up to 16% of those 400 clients' attempts did not count as relayed.
+- In one later run of LOAD-33's case, small puts took 0.38 s, but 31 of 192 large ones timed out. In one overload from 16 direct clients, 23 writes ended as unknown.
 - A gateway's idle core spends 25 to 50 us on a request, probably on wake-ups; it was not profiled. On a cluster that is short of CPU as a whole, that matters.
 - A client learns its gateways only in a handshake, so long-lived clients do not move to new nodes.
 - A node whose task queue is stuck, but which answers pings, holds a home client's request for 8 s. The probes left it sooner.
