@@ -6,7 +6,7 @@ SURGE-1: an on-sale of 60,000 writes/s from 5,000 clients, on a cluster whose ot
 
 Every figure here is one run. Rates are applied writes a second.
 
-- *The fleet* is one otherwise idle machine of 32 cores and one disk: 18 nodes of one core, 64 shards at 1,000 writes/s, and 5,000 clients on a shard of 256 MiB, with automation frozen unless stated. Its hosts took up to 0.6 cores.
+- *The fleet* is one otherwise idle machine of 32 cores and one disk: 18 nodes of one core, 64 shards at 1,000 writes/s, and 5,000 clients on a shard of 256 MiB, with automation frozen unless stated. Its hosts took up to 0.9 cores.
 - *Local* runs had seven cores of a machine with a load average of 20 to 120, so compare only neighbors.
 
 ## The design
@@ -36,7 +36,9 @@ Placement sizes its relief by the leader's arrivals, which credits would hide. S
 | Fetches of credited writes do not yield | fleet, 12,000 callers | 54,000/s; other shards' p99 90 to 130 ms | 66,000/s; 150 to 210 ms |
 | gRPC's readers yield, and late calls are refused early | see [below](#plain-grpc) | | |
 
-**Wrong guess:** that the leader, whose profile showed 80% of a core, idled for lack of credit. Twice the target and reserve gave 48,000/s against 54,000/s. The loss lay in the yields: after each 0.3 ms of fetches, every other shard ran a small round, with its system calls. Credits bound the turn instead.
+**Wrong guess:** that the leader, whose profile showed 80% of a core, idled for lack of credit. Twice the target and reserve gave 48,000/s against 54,000/s. The loss lay in the yields: after each 0.3 ms of fetches, every other shard ran a small round, with its system calls.
+
+**Failed:** no yields at all, on the assumption that credits bound the turn. A longer turn lengthens the commit time, which raises the credits: one leader had 25,000 requests in flight at 90,000/s offered, and 80,000 at 180,000/s. At 130,000/s, its messages were so late that its followers replaced it; 11,475 writes ended unknown, and other shards' p99 reached 690 ms. Credited fetches now yield after 2.5 ms, and on saturated cores a commit time counts as 20 ms at most. Only that slice was tried.
 
 **Wrong guess:** that a byte should cost what it costs the log, with 1 KiB as a third of a write. A gateway then had only 3 MB in flight to a leader 300 ms away, and `TestBusyShardCutsOverDespiteSlowReplication` paused for 3.6 s. Credit protects the receiver's CPU, so 8 KiB count as one request. That test also showed refusals while the replication window was still growing; they now wait for eight of the slowed round trips. It then missed its limit in 1 of 36 runs, against 2 of 18 before credits.
 
@@ -70,6 +72,15 @@ The readers now yield, so the backlog forms in the sockets. The node marks how m
 | 64 | 15,000 | 60,000, 1 s; the driver fell behind | 3,000 |
 
 **Failed:** the wait in the socket alone. One channel still got nothing, because its backlog lay in the client's buffers. A socket that has not been empty for a timeout is now refused until it is.
+
+## Cost
+
+Local closed loops over three nodes of one core, six alternating pairs, thousands a second. The build also had other changes, and one with unlimited credits was no faster (101 to 123).
+
+| | 7502f6a | With credits |
+|---|---|---|
+| Frames, 4,000 callers | 168, 155, 157, 105, 142, 122 | 127, 141, 136, 107, 125, 125 |
+| Unary, 500 callers | 39, 38, 40, 30, 34, 38 | 37, 33, 33, 35, 34, 37 |
 
 ## What stayed
 
