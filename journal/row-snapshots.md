@@ -46,3 +46,5 @@ A saturated log makes its batches large by itself.
 ## A replication window bounded by time
 
 In the simulation with limited links, a split's entries waited for seconds behind uncommitted writes. The leader now shrinks its window once commits take twice the target, which is three times the fastest commit and at least 200 ms. Writes then wait in admission, where they can be refused. A first floor of 100 ms mistook a delay that rose by 300 ms for saturation, and cost throughput.
+
+Most snapshots now [copy tables](file-snapshots.md), and rewrite only the memory tables.
