@@ -19,13 +19,14 @@ An index of expiries was not built: it costs every write, and does nothing for d
 
 ## Results
 
-One node with 1.4 GiB, on a shared machine. The prefix was scanned for 0.5 s every 10 s. One run each, before the deferred compactions counted toward the cost. Median ms:
+One node with 1.4 GiB, on a shared machine. The prefix was scanned for 0.5 s every 10 s. Two runs each, the first before the deferred compactions counted toward the cost. Median ms:
 
 | | Clean | 0 s | 10 s | 20 s | 30 s and later |
 |---|---|---|---|---|---|
-| 1.2 million expiries | 0.1 | 226 | 429 | 455 | 0.1 |
-| 1 million deletions | 0.1 | 530 | 206 | 288 | 0.1 |
+| 1.2 million expiries | 0.1, 0.1 | 226, 261 | 429, 374 | 455, 370 | 0.1, 0.2 |
+| 1 million deletions | 0.1, 0.2 | 530, 345 | 206, 281 | 288, 0.2 | 0.1, 0.2 |
 
+The `seat-maps` mix at 30,000 writes/s took 85.2 us of CPU for a write, against 86.1 at the commit before (one run each, with three nodes on 4 shared cores).
 ## Wrong guesses
 
 - **That a manual compaction rewrites only its span.** These wrote 1 GB. Pebble picks every compaction that a level's score asks for before a manual one,
