@@ -43,6 +43,8 @@ type Controller struct {
 	splits    splitHistory
 	budget    commandBudget
 	scatters  []keys.Range
+
+	coreCapacity coreCapacity
 	// leaderlessStarts holds since when each shard has had no leader.
 	leaderlessStarts map[ids.ShardID]time.Duration
 }

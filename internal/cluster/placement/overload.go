@@ -18,6 +18,10 @@ const (
 	maxSaturationGap = 6 * time.Second
 	// The estimated capacity of a node that stays saturated with less work halves each capacityHalfLife.
 	capacityHalfLife = 3 * time.Second
+	// Compactions and forwarding saturate a core that serves little, as on a child's new node. So a core counts
+	// as having at least minCoreCapacityShare of the most that one has served, which halves each coreCapacityHalfLife.
+	minCoreCapacityShare = 0.6
+	coreCapacityHalfLife = 2 * time.Minute
 	// A leader that is slow loses its leadership within slowLeaderDuration.
 	slowLeaderDuration = 3 * time.Second
 )
@@ -36,6 +40,18 @@ type overload struct {
 	// isSkewed means that the node served far more than the mean. With less, it may only
 	// be working off a backlog, which says nothing about the capacity of its peers.
 	isSkewed bool
+}
+
+// coreCapacity is the decaying maximum of the requestCost that a saturated core has served.
+type coreCapacity struct {
+	cost       float64
+	updateTime time.Duration
+}
+
+// addSample returns the least capacity that coreCount cores, which are saturated and serve servedCost, count as having.
+func (c *coreCapacity) addSample(now time.Duration, servedCost, coreCount float64) float64 {
+	c.cost, c.updateTime = max(servedCost/coreCount, c.cost*signals.GetDecayFactor(now-c.updateTime, coreCapacityHalfLife)), now
+	return minCoreCapacityShare * c.cost * coreCount
 }
 
 // IsNodeSaturated reports whether a node with this load needs relief.
@@ -157,6 +173,8 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, 
 	next.capacity = served[next.dimension] + bulk[next.dimension]
 	if next.dimension == writtenBytes {
 		next.capacity /= max(n.Load.GetDiskUtilization(), 1) // The log goes first, so for a while a disk serves more than it can sustain.
+	} else if coreCount := n.Load.GetCoreCount(); next.resource == pb.Resource_RESOURCE_CPU && coreCount > 0 {
+		next.capacity = max(next.capacity, c.coreCapacity.addSample(now, served[requestCost], coreCount))
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
 	next.isSkewed = served[next.dimension] >= minWork[next.dimension]

@@ -326,6 +326,18 @@ func TestMovesWaitForTheBacklogIfTheSplitSuffices(t *testing.T) {
 	require.Positive(t, countActions(m.run(t, time.Second), MoveReplica))
 }
 
+func TestBalanceWaitsForTheBacklog(t *testing.T) {
+	m := newModel(9)
+	m.addShard(150_000, 1, 2, 3)
+	m.run(t, roundInterval)
+	clear(m.controller.overloads)
+	for _, s := range m.Shards {
+		s.Load.WritesPerSecond /= 10
+	}
+	require.Empty(t, m.run(t, drainDuration-roundInterval))
+	require.Equal(t, ReasonBalance, m.run(t, time.Second)[0].Reason)
+}
+
 func TestNodeWhoseChildrenHaveNotReportedGetsNoWork(t *testing.T) {
 	m := newModel(6)
 	m.addShard(150_000, 1, 2, 3)
@@ -340,6 +352,21 @@ func TestNodeWhoseChildrenHaveNotReportedGetsNoWork(t *testing.T) {
 	require.NotEmpty(t, actions)
 	for _, action := range actions {
 		require.Greater(t, action.To, ids.NodeID(4), action)
+	}
+}
+
+func TestShardFarBelowTheKnownCapacityOfACoreIsNotSplit(t *testing.T) {
+	for writesPerSecond, expectedCount := range map[float64]int{20_000: 0, 70_000: 1} {
+		m := newModel(9)
+		for _, n := range m.Nodes {
+			n.Load.CoreCount = 1
+		}
+		m.addShard(150_000, 1, 2, 3)
+		m.run(t, 20*time.Second)
+		m.Shards = nil
+		m.addShard(writesPerSecond, 4, 5, 6)
+		m.Nodes[3].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+		require.Equal(t, expectedCount, countActions(m.decide(), SplitShard), writesPerSecond)
 	}
 }
 
