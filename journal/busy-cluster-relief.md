@@ -65,10 +65,32 @@ These also include file snapshots, and credits that are weighted by wait, but ne
 | 90,000/s | 2.0 | 48,000 | 0 | 2,458; 313 |
 | 180,000/s, with a driver that fell behind | 1.3 | 19,000 | 1,036,364 | 11,534; 1,450 |
 
+With every change, and a bound on a saturated leader's credits. The first two rows have 5,000 clients in eight processes, and three zones:
+
+| Offered | The cores' wait for the host, s | Lowest second, writes | Failed or unknown | Worst second: sale; others, ms | A child's move, s |
+|---|---|---|---|---|---|
+| 60,000/s for 45 s | 23 | 23,000 | 6,128 | 8,192; 352 | 15 to 28 |
+| 60,000/s for 17 s | 1 | 53,000 | 0 | 504; 161 | 5 to 8 |
+| 150,000/s for 13 s | 8 | 34,000 | 618,401 | 9,699; 836 | 6 or more |
+
+**So the goal is met only on a quiet host.** In the first run, the three leaders together served less than 60,000/s, so moves began during the backlog, as they should if
+no split suffices. Whether the host's cores, its disk or those moves held the rate down was not traced.
+
+## The test in CI
+
+`TestSurgeOnBusyClusterFailsNoRequest` has six one-core nodes. Each row is one run of each build; the last two ran both side by side.
+
+| Surge | This build | 7502f6a |
+|---|---|---|
+| 1.3 times what 2,000 clients get; the present client for both | passed, twice | passed: its collapse needs its own client |
+| 1.4 times what 3,000 clients get, on a disturbed host | 4,422 requests failed | 769,780 failed |
+| 0.9 times what 16 clients get, about 1.2 times what 3,000 do (kept) | passed | 44,797 failed |
+
 ## What remains
 
 - **Three times a node's capacity is not relieved in 10 s.** A split gives at most about twice the capacity. The rest needs moves, and a saturated core sends about 30 MB/s: each step, pull and
   socket write waits for a turn of the requests, and the window is 4 MiB. Snapshots need a guaranteed share of the core, and a larger window.
 - The second of the cutover can fall below 80% of the unsplit goodput. The cut's syncs and the rerouting of the backlog are the suspects.
 - On a saturated network, leaders count as slow one after another, and the split then gives all children to one.
+- The gain of the floor on a core's capacity (`minCoreCapacityShare`) is shown only in the model. Without it, one run made four more splits after the backlog had ended; with it, one run split one child, during the final scan.
 - Long scans, as of an export, still count as demand.

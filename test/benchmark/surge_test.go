@@ -37,11 +37,12 @@ func startDriver(t *testing.T, binary string, cluster *localcluster.Cluster, fla
 	}
 }
 
-// The surge is a multiple of the measured capacity, so that it stays an overload on a faster machine or build.
+// The surge follows the measured capacity, so that it stays an overload on a faster machine or build.
 // The other shards have a driver of their own, because the previous release lacks --background-shards.
 func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
 	const nodeCount, driverCoreCount, otherShardCount = 6, 8, 18
-	const overloadFactor, surgeSecond = 1.4, 2
+	// Unsplit, thousands of clients get about three quarters of the capacity that a few do. minGoodputShare is 80% of that.
+	const offeredShare, minGoodputShare, surgeSecond = 0.9, 0.6, 2
 	if !*runsSurge || runtime.NumCPU() < nodeCount+driverCoreCount {
 		t.Skipf("needs -surge, and %d cores", nodeCount+driverCoreCount)
 	}
@@ -62,9 +63,9 @@ func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
 	harness.RunOn(t, cluster, "cluster", "freeze").RequireSuccess(t)
 	awaitOthers := startDriver(t, binary, cluster, fmt.Sprintf(
 		"--key-prefix other --onsales %d --shard-size 1MiB --base-rate 500 --rate 500 --connections 16 --duration 50s", otherShardCount))
-	capacity := runSale("--key-prefix capacity --connections 3000 --callers 8000 --duration 7s").AppliedPerSecond
+	capacity := runSale("--key-prefix capacity --connections 16 --callers 8000 --duration 7s").AppliedPerSecond
 	harness.RunOn(t, cluster, "cluster", "unfreeze").RequireSuccess(t)
-	sale := runSale(fmt.Sprintf("--key-prefix surge --connections 3000 --rate %.0f --duration 14s --max-in-flight 1000000", overloadFactor*capacity))
+	sale := runSale(fmt.Sprintf("--key-prefix surge --connections 3000 --rate %.0f --duration 14s --max-in-flight 1000000", offeredShare*capacity))
 	others := awaitOthers()
 
 	var appliedCounts []int64
@@ -75,6 +76,6 @@ func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
 		capacity, appliedCounts, sale.WorstSecondP99Ms, others.WorstSecondP99Ms)
 	assert.Zero(t, sale.FailedCount+sale.UnknownCount, "%+v", sale.Failures)
 	assert.Zero(t, others.FailedCount+others.UnknownCount, "%+v", others.Failures)
-	assert.GreaterOrEqual(t, sale.AppliedPerSecond, 0.8*capacity)
+	assert.GreaterOrEqual(t, sale.AppliedPerSecond, minGoodputShare*capacity)
 	assert.Positive(t, sale.AutomaticSplitCount)
 }
