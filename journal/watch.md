@@ -16,14 +16,16 @@ Seat maps polled the hot leader, and nothing told a service that a hold had expi
 |---|---|
 | Keep the frozen parent running | Not built. It keeps the parent's files, and does nothing for moves |
 | Copy the log to the new replica | Not built. It adds gigabytes of traffic to a relief |
-| The tombstone keeps its applied entries, and the cursor lists the nodes that had the shard | Chosen. It costs one field. A cursor is lost if all those nodes are removed or rebuilt |
+| The tombstone keeps its applied entries, and the cursor lists the nodes that had the shard | Chosen. It costs one field. A cursor is lost if all those nodes are removed or rebuilt, or [get the shard again](bug-watch-1-returning-replicas.md) |
 
 **Expiries are logged under a replicated lease.** Its ranges only grow, so one index, its start, tells whether a cursor has missed an expiry.
 
 - A write to a watched range fetches the record that it replaces, and logs its expiry first. An index of all TTLs with their values would avoid that lookup, but a new leader could not write until it had built that, which would lengthen every cutover.
 - Timeliness comes from an index of keys in buckets of 100 ms, which the leader fills by a scan. At 60,000 holds/s of 8 minutes it would have 29 million keys, so it forgets the latest when it is full, and scans again.
 
-**Marks are entries.** A watched shard that is idle logs an empty entry every 400 ms. A follower that is cut off applies none, and the poll moves on after 1.2 s.
+**Marks are entries.** A watched shard that is idle logs an empty entry every 400 ms. A follower that is cut off applies none.
+
+**Polls are hedged.** A source that is dead, cut off or removed looks like an idle shard, so events stalled for 1.2 to 2.4 s after each move or failover. A poll that is unanswered for 100 ms now also goes to the other replicas, and the first to serve it becomes the source. The price is that an idle watched shard, or one whose replies take that long, is polled on every replica. Routes would have been a cheaper signal, but they may be stale. A probe without events would always beat a large reply on a slow link. Neither was built.
 
 **Cursors last 15 minutes, not an hour.** A start replays the whole log ([log-retention.md](log-retention.md)), and an hour of a sale would be tens of GiB.
 
@@ -50,11 +52,34 @@ The simulation compares each watcher's events with the committed logs that it re
 
 10,000 watchers were established in 2.5 s. `watch --include-existing` printed 512,000 rows of 128 shards in 3.1 s.
 
+### With the on-sale benchmark
+
+`bench onsale --watchers` uses only the Go client. Every watcher must get every acknowledged put of its section, in version order, with a deletion or expiry before each put-if-absent, and must end equal to a final scan. A lost deletion that an unconditional put overwrites would escape it. Its first version reported 67 false gaps in the `checkout` mix: overlapping increments across partitions get a higher version than their response's, so those are not matched with acknowledgements.
+
+Nodes, driver and watchers again shared three cores of a busy machine, with `--watchers 1024 --connections 16 --shard-size 16MiB --rate 10000 --duration 12s` and a split, unless noted. Lag counts from the acknowledgement. No run had a gap, a repeat or a wrong order. Ranges cover three runs, which alternated with those of the adjacent row.
+
+| Run | Write p99 (ms) | Lag p50 (ms) | Lag p99 (ms) | Expiry lag p99 (ms) |
+|---|---|---|---|---|
+| No watchers (write p50 5.1-6.5) | 17-19 | | | |
+| Watchers (write p50 10-12) | 36-47 | 4.7-5.0 | 20-26 | 203-209 |
+| Leader killed, without hedging | 72-241 | 5.8-6.6 | 2,146-2,310 | 1,679-1,794 |
+| Leader killed, with hedging | 43-185 | 4.3-4.6 | 19-46 | 193-330 |
+| A child's replicas all move twice (3,000/s, 16 s, 9 nodes), without hedging | 47-97 | 4.5-5.9 | 1,409-1,810 | 1,327-1,884 |
+| The same, with hedging | 57-170 | 3.7-4.3 | 66-78 | 232-301 |
+| 10,000 watchers at 2,000/s | 218 | 11 | 111 | 326 |
+| Leader killed, then paused for 3 s; splits into 4 | 373 | 4.1 | 2,605 | 2,916 |
+| `mass-expiry`, copy cut into 8, without hedging | 168 | 4.5 | 86 | 729 |
+| `checkout` at 1,500/s for 7 s, copy cut, leader killed | 161 | 14 | 59 | |
+| 6 nodes, 64 MiB, 25 s: 6 automatic splits by size, 2 moves | 78 | 5.2 | 42 | 299 |
+| 6 nodes, 20,000/s on disks of 6 MiB/s, 25 s: 2 automatic splits, 6 moves; 2,239 failed requests | 7,602 | 18 | 258 | 3,457 |
+| 7 nodes, 60,000/s offered and 41,700 applied, 25 s, no split, without hedging; 1,787 failed requests | 10,224 | 52 | 1,036 | 1,352 |
+
 ## Remaining
 
-1. The target: 10,000 watchers at 60,000 writes/s on enough cores, a p99 lag of 25 ms, and at most 10% more write latency. Compare with etcd. `bench onsale --watchers` does not exist; it should replace `BenchmarkWatchers`.
+1. The target: 10,000 watchers at 60,000 writes/s on enough cores, a p99 lag of 25 ms, and at most 10% more write latency. Compare with etcd. On three shared cores, watchers doubled the write latency. `BenchmarkWatchers` can go once `bench onsale` has a watcher of the whole sale.
 2. A node decodes each entry once, but encodes each watcher's response by itself, and visits every subscription for each reply.
 3. An idle watched shard never quiesces. Its marks could come from a round of reads in place of an entry.
 4. A shard serves one start at a time for each node. A new leader scans all its watched rows before their expiries are timely.
 5. A drained node takes its retained log with it. A longer retention needs the faster start first.
 6. A merge must start its child above both parents' indexes, let a poll continue from each parent's last index, and join their leases. The bugs that others had there (a hung subscriber of the absorbed range, inherited locks, a leftover span) have no scenario until merges exist. A forced recovery must end the lease, and a range delete needs an event.
+7. A client leaves a silent node only after 5 s, which probably explains the lag under a pause. Under overload, expiries came later than the promised second.
