@@ -6,7 +6,7 @@ SURGE-1: an on-sale of 60,000 writes/s from 5,000 clients, on a cluster whose ot
 
 Every figure here is one run. Rates are applied writes a second.
 
-- *The fleet* is one otherwise idle machine of 32 cores and one disk: 18 nodes of one core, 64 shards at 1,000 writes/s, and 5,000 clients on a shard of 256 MiB, with automation frozen unless stated. Its hosts took up to 0.9 cores.
+- *The fleet* is one otherwise idle machine of 32 cores and one disk: 18 nodes of one core, 64 shards at 1,000 writes/s, and 5,000 clients on a shard of 256 MiB, with automation frozen unless stated. Its hosts took up to 0.9 cores, unless stated.
 - *Local* runs had seven cores of a machine with a load average of 20 to 120, so compare only neighbors.
 
 ## The design
@@ -85,3 +85,28 @@ Local closed loops over three nodes of one core, six alternating pairs, thousand
 ## What stayed
 
 Credits replaced the pacing of a backlog's replay. They do not replace the leader's rules for requests that reach it directly: the overload rule, shedding before decoding, and late refusals, each of which has a [measured gain](admission.md#retry-storms). **Failed:** deleting the 200 ms that an unstated timeout counts as. Small writes then waited 2.6 s beside a flood of `SetTTL` on a large value, which suggests that they also do if the flood states a long timeout.
+
+## Results on the fleet
+
+A closed loop applied 58,000/s, and 78,000/s beside only two other shards. No other shard failed a request in any run.
+
+| Load | Rate | Unknown | Other shards' worst p99, ms |
+|---|---|---|---|
+| 120,000/s for 68 s, timeouts of 10 s; the host took 1.8 cores; no election | 31,000 | 1,261, all in the first 21 s | 410 |
+| The same for 18 s, when fetches still yielded after 0.3 ms; closed loop 54,000/s | 39,000 | 0 | 176 |
+| 120,000/s, 200 ms | 25,000 | 1,350 | 103 |
+| 160,000/s, 200 ms, two other shards | 53,000 | 723 | 29 |
+| 120,000/s and an operator's split, which took 0.8 s | 49,000 before it | 3; 255 when gateways repeated what the parent still held | 317 |
+| 130,000/s from clients of 7502f6a (\*) | 43,000 | 29,357 | 823 |
+| 130,000/s from naive clients, 1 s (\*) | 58,000 | 542,255 | 412 |
+| 100,000/s of unary calls to all nodes, 1 s (\*) | 50,000 | 2,814 | 391 |
+| 60,000/s on 2 GiB with automation, and the leader killed after 1 s (\*): no failure, worst second 1.25 s | | 0 | 261 |
+
+(\*) With fetches that did not yield; not repeated since.
+
+## What remains
+
+- **Missed:** 90% of the capacity, and no unknown write, at twice the capacity. Five minutes and TLS were not run. The causes are not traced. The hot shard's followers are also saturated gateways, and all processes share one machine's caches; with 200 ms the leader's profile showed only 67% of a core, so a third of the timeout may be too little credit.
+- With long timeouts, an overload takes about 15 s to be recognized, and until then clients retry everything.
+- Unary calls with a deadline above 10 s, or none, are never refused early, because gRPC would keep their contexts.
+- LOAD-37 is unchanged. LOAD-13 showed neither on this build (pauses of 0.3 to 0.5 s in four runs) nor on 7502f6a (two runs). LOAD-11 needs separate machines.
