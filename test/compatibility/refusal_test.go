@@ -79,19 +79,14 @@ func TestJoinRefusesOldNodeAtEitherEnd(t *testing.T) {
 
 func TestInitRefusesOldFounderUntilItIsUpgraded(t *testing.T) {
 	forEachUnsupportedRelease(t, func(t *testing.T, old, current string) {
-		oldNode := harness.StartNode(t, old)
-		currentNode := harness.StartNode(t, current, "--join", oldNode.Address)
-		harness.Run(t, "--endpoints", currentNode.Address, "cluster", "init").RequireFailure(t, exitPrecondition, formatRefusal(oldNode))
-
-		oldNode.Stop(syscall.SIGTERM)
-		currentNode.Stop(syscall.SIGTERM)
-		oldNode.Start(old, "--join", currentNode.Address)
-		currentNode.Start(current)
-		harness.RunBinary(t, old, "--endpoints", oldNode.Address, "cluster", "init").RequireFailure(t, exitPrecondition, formatRefusal(oldNode))
+		// Neither node has --join, because a refused join could end it before the command runs.
+		oldNode, currentNode := harness.StartNode(t, old), harness.StartNode(t, current)
+		endpoints, reversedEndpoints := currentNode.Address+","+oldNode.Address, oldNode.Address+","+currentNode.Address
+		harness.Run(t, "--endpoints", endpoints, "cluster", "init").RequireFailure(t, exitPrecondition, formatRefusal(oldNode))
+		harness.RunBinary(t, old, "--endpoints", reversedEndpoints, "cluster", "init").RequireFailure(t, exitPrecondition, formatRefusal(oldNode))
 
 		oldNode.Stop(syscall.SIGTERM)
 		oldNode.Start(current)
-		endpoints := currentNode.Address + "," + oldNode.Address
 		harness.Run(t, "--endpoints", endpoints, "cluster", "init").RequireSuccess(t)
 		harness.Run(t, "--endpoints", endpoints, "put", "seat", "sold").RequireSuccess(t)
 	})
