@@ -94,3 +94,8 @@ no split suffices. Whether the host's cores, its disk or those moves held the ra
 - On a saturated network, leaders count as slow one after another, and the split then gives all children to one.
 - The gain of the floor on a core's capacity (`minCoreCapacityShare`) is shown only in the model. Without it, one run made four more splits after the backlog had ended; with it, one run split one child, during the final scan.
 - Long scans, as of an export, still count as demand.
+
+## The surge test needs idle cores
+
+`TestSurgeOnBusyClusterFailsNoRequest` passed three runs of three on a mostly idle machine, with capacities of 70,000 to 83,000/s and worst seconds of 1,876, 774 and 1,032 ms.
+It failed once while another test suite was pinned to two of the machine's cores: the capacity measured 24,735/s, and no split came. No request failed in that run.
