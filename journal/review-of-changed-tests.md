@@ -120,3 +120,17 @@ A model that wrote none of these changes listed every test that 7502f6a has and 
 | a52ef94 | It lowers the bound of `TestHomeClientsLeaveLeaderOnlyDuringSurge` on direct writes from 20 of 400 to 5. That is still above the 1% that the surge allows |
 | The known bugs of LOAD-12 and CRASH-18 | They became ordinary tests |
 | `TestRandomFaultsWithWatchers`, `TestRandomFaultsWithFollowerReads` | Both are new, and went from 8 default seeds to 4 for CI's time. No failing seed was dropped, by their author's run |
+
+## Through 4eb16e6
+
+Another model, which wrote none of these changes, judged them briefly and ran none. Each row says what it read.
+
+| Test | Read | Verdict |
+|---|---|---|
+| `TestSurgeOnBusyClusterFailsNoRequest` | The test | **Weakened after a failure.** 1.4 times the capacity failed 4,422 requests, and 1.2 was kept. Nothing shows that the harder test was wrong: [the full surge fails too](figures-at-4eb16e6.md). The floor went from 0.8 to 0.6 of what few clients get. That is 80% of what thousands get only by a ratio that the test assumes, and it applies to the mean, so it adds little to "no request fails". The lowest second and the worst p99 are only logged. It guards against the collapse of 7502f6a, and does not show that SURGE-1 is fixed. The harder load should return as an expected failure |
+| `TestReliefOfMildOverloadFailsNoWrite/network` (LOAD-12) | The test, not its predecessor | It requires that every write applies, and that relief ends. It allows 30 s, against 20 s for CPU and disk, because the first leader still counts as slow. By its author, the original passed unchanged on 20 seeds |
+| Index budgets of `TestRandomFaults` (d7d2636) | The diff | It stands. They are 256 times smaller, because the index is now charged by page, so they force evictions again. No random draw changed |
+| `TestOnlyRepairDoesNotYieldToSplit` (be19603) | The diff | Forced: it required SIZE-3. A swap in progress must still not yield. The case of a member without progress is gone, since `CanYield` now sees only the descriptor |
+| The simulated client waits eight times as long on a live node | A description | **Not verified.** The review above covers a factor of four. Longer waits mean fewer retries, so this stands only if the Go client has the same factor |
+| `TestWritesLeaveOnlyANodeThatAnswersNoPing` | Its author's note | **Looser:** a busy client may send 8 pings a second, not 2. The test is new, and the note gives no reason |
+| `TestCopiesOfLargeRecordsStayWithinCollectorLimit` | Its author's note | Two tests merged, with the stricter limit of 80% |
