@@ -75,6 +75,7 @@ func TestWritesLeaveOnlyANodeThatAnswersNoPing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newStalledFixture(t)
 			f.cluster.nodes[0].paused.Store(isPaused)
+			f.awaitsLeaderQueries = !isPaused
 			f.advanceClock(1200 * time.Millisecond)
 			if isPaused {
 				require.Equal(t, stalledWriteCount, f.countRepeats())

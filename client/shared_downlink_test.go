@@ -19,6 +19,9 @@ type stalledFixture struct {
 	cluster  *mockCluster
 	attempts []exchange
 	results  []<-chan *pb.Response
+	// awaitsLeaderQueries makes advanceClock wait for all responses of the nodes that hold no write.
+	// Otherwise the frozen clock can pass a query in flight, and its node then seems slow.
+	awaitsLeaderQueries bool
 }
 
 func newStalledFixture(t *testing.T) *stalledFixture {
@@ -90,6 +93,9 @@ func (f *stalledFixture) advanceClock(duration time.Duration) {
 			return !slices.ContainsFunc(f.connections, func(open *connection) bool {
 				if open == nil {
 					return false
+				}
+				if f.awaitsLeaderQueries && open.node.Index != 0 && open.node.IsAwaitingResponse() {
+					return true
 				}
 				open.sender.mutex.Lock()
 				defer open.sender.mutex.Unlock()

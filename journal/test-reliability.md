@@ -45,3 +45,8 @@ These tests failed now and then. All but the first were reproduced on a few busy
 | `TestBacklogOfSlowShardStaysInClientAndIsNeverInDoubt` | 1 of 144 | a pause between two submissions gave the later writes time for attempts of their own | the clock is frozen while they are submitted |
 
 **Rejected on paper.** A lane could wait for its pending dial instead of starting another. But that dial may hang for 15 s in a partition, to save one handshake.
+
+## A frozen clock passed a query in flight
+
+`TestWritesLeaveOnlyANodeThatAnswersNoPing/busy` failed 6 of 36 runs, with twelve processes on two cores. Its fixture awaited pings before each step of the clock, but not leader queries.
+A query that was in flight for three steps looked 150 ms late, so the client rightly pinged that node. The fixture now awaits those too, and 360 of 360 such runs pass, with the same assertions.

@@ -253,6 +253,9 @@ func (s *Selector) leavePath(node *Node, now time.Duration) {
 // IsAwaitingPong reports whether a ping of n is unanswered.
 func (n *Node) IsAwaitingPong() bool { return n.path.pingTime != 0 }
 
+// IsAwaitingResponse reports whether any request, query or ping of n is unanswered.
+func (n *Node) IsAwaitingResponse() bool { return n.path.answeredCount != n.path.sentCount }
+
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
 // ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
