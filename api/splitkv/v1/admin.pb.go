@@ -2519,12 +2519,72 @@ func (x *ReadShardResponse) GetLacksIdempotencyResults() bool {
 	return false
 }
 
+type WritePieceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         *ReadShardRequest      `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Target        *BackupTarget          `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	File          string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritePieceRequest) Reset() {
+	*x = WritePieceRequest{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePieceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePieceRequest) ProtoMessage() {}
+
+func (x *WritePieceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePieceRequest.ProtoReflect.Descriptor instead.
+func (*WritePieceRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *WritePieceRequest) GetShard() *ReadShardRequest {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *WritePieceRequest) GetTarget() *BackupTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *WritePieceRequest) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
 var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
+	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -2715,7 +2775,11 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12,\n" +
 	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12N\n" +
 	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x12:\n" +
-	"\x19lacks_idempotency_results\x18\x06 \x01(\bR\x17lacksIdempotencyResults2\x95\f\n" +
+	"\x19lacks_idempotency_results\x18\x06 \x01(\bR\x17lacksIdempotencyResults\"\x8d\x01\n" +
+	"\x11WritePieceRequest\x122\n" +
+	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
+	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xb4\r\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2740,7 +2804,10 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vVerifyShard\x12\x1e.splitkv.v1.VerifyShardRequest\x1a\x1f.splitkv.v1.VerifyShardResponse\x12B\n" +
 	"\aScatter\x12\x1a.splitkv.v1.ScatterRequest\x1a\x1b.splitkv.v1.ScatterResponse\x12N\n" +
 	"\vConfirmDisk\x12\x1e.splitkv.v1.ConfirmDiskRequest\x1a\x1f.splitkv.v1.ConfirmDiskResponse\x12J\n" +
-	"\tReadShard\x12\x1c.splitkv.v1.ReadShardRequest\x1a\x1d.splitkv.v1.ReadShardResponse0\x01\x12W\n" +
+	"\tReadShard\x12\x1c.splitkv.v1.ReadShardRequest\x1a\x1d.splitkv.v1.ReadShardResponse0\x01\x12M\n" +
+	"\n" +
+	"WritePiece\x12\x1d.splitkv.v1.WritePieceRequest\x1a\x1e.splitkv.v1.WritePieceResponse0\x01\x12N\n" +
+	"\vProbeTarget\x12\x1e.splitkv.v1.ProbeTargetRequest\x1a\x1f.splitkv.v1.ProbeTargetResponse\x12W\n" +
 	"\x0eCaptureCluster\x12!.splitkv.v1.CaptureClusterRequest\x1a\".splitkv.v1.CaptureClusterResponse\x12T\n" +
 	"\rRetainCapture\x12 .splitkv.v1.RetainCaptureRequest\x1a!.splitkv.v1.RetainCaptureResponseB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
@@ -2757,7 +2824,7 @@ func file_api_splitkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(Node_State)(0),                // 0: splitkv.v1.Node.State
 	(*Node)(nil),                   // 1: splitkv.v1.Node
@@ -2798,90 +2865,101 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*RetainCaptureResponse)(nil),  // 36: splitkv.v1.RetainCaptureResponse
 	(*ReadShardRequest)(nil),       // 37: splitkv.v1.ReadShardRequest
 	(*ReadShardResponse)(nil),      // 38: splitkv.v1.ReadShardResponse
-	(Resource)(0),                  // 39: splitkv.v1.Resource
-	(*ShardStatus)(nil),            // 40: splitkv.v1.ShardStatus
-	(*Verification)(nil),           // 41: splitkv.v1.Verification
-	(*Split)(nil),                  // 42: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 43: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 44: splitkv.v1.Shard
-	(*Record)(nil),                 // 45: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 46: splitkv.v1.IdempotencyResult
-	(*SplitShardRequest)(nil),      // 47: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 48: splitkv.v1.SetCopyRateRequest
-	(*SplitShardResponse)(nil),     // 49: splitkv.v1.SplitShardResponse
+	(*WritePieceRequest)(nil),      // 39: splitkv.v1.WritePieceRequest
+	(Resource)(0),                  // 40: splitkv.v1.Resource
+	(*ShardStatus)(nil),            // 41: splitkv.v1.ShardStatus
+	(*Verification)(nil),           // 42: splitkv.v1.Verification
+	(*Split)(nil),                  // 43: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 44: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 45: splitkv.v1.Shard
+	(*Record)(nil),                 // 46: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 47: splitkv.v1.IdempotencyResult
+	(*BackupTarget)(nil),           // 48: splitkv.v1.BackupTarget
+	(*SplitShardRequest)(nil),      // 49: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 50: splitkv.v1.SetCopyRateRequest
+	(*ProbeTargetRequest)(nil),     // 51: splitkv.v1.ProbeTargetRequest
+	(*SplitShardResponse)(nil),     // 52: splitkv.v1.SplitShardResponse
+	(*WritePieceResponse)(nil),     // 53: splitkv.v1.WritePieceResponse
+	(*ProbeTargetResponse)(nil),    // 54: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
-	39, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
+	40, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
 	1,  // 2: splitkv.v1.NodeStatus.node:type_name -> splitkv.v1.Node
 	2,  // 3: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
 	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	40, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	41, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
 	1,  // 7: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
 	2,  // 8: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	40, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	41, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	41, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	42, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
 	10, // 11: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
 	0,  // 12: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
 	3,  // 13: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	40, // 14: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	42, // 15: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	43, // 16: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	41, // 17: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	42, // 18: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	41, // 14: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	43, // 15: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	44, // 16: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	42, // 17: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	43, // 18: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
 	22, // 19: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
-	41, // 20: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	40, // 21: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	44, // 22: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
-	44, // 23: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	45, // 24: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	46, // 25: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	4,  // 26: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 27: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 28: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	11, // 29: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	13, // 30: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	15, // 31: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	47, // 32: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	17, // 33: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	19, // 34: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	23, // 35: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	21, // 36: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	48, // 37: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	25, // 38: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	26, // 39: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	27, // 40: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	29, // 41: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	31, // 42: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	37, // 43: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	33, // 44: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	35, // 45: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 46: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 47: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 48: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	12, // 49: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	14, // 50: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	16, // 51: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	49, // 52: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	18, // 53: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	20, // 54: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	24, // 55: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	18, // 56: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	18, // 57: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	40, // 58: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	40, // 59: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	28, // 60: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	30, // 61: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	32, // 62: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	38, // 63: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	34, // 64: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	36, // 65: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	46, // [46:66] is the sub-list for method output_type
-	26, // [26:46] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	42, // 20: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	41, // 21: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	45, // 22: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
+	45, // 23: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	46, // 24: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	47, // 25: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	37, // 26: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
+	48, // 27: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
+	4,  // 28: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 29: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 30: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	11, // 31: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	13, // 32: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	15, // 33: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	49, // 34: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	17, // 35: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	19, // 36: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	23, // 37: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	21, // 38: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	50, // 39: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	25, // 40: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	26, // 41: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	27, // 42: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	29, // 43: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	31, // 44: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	37, // 45: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	39, // 46: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	51, // 47: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	33, // 48: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	35, // 49: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 50: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 51: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 52: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	12, // 53: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	14, // 54: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	16, // 55: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	52, // 56: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	18, // 57: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	20, // 58: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	24, // 59: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	18, // 60: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	18, // 61: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	41, // 62: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	41, // 63: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	28, // 64: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	30, // 65: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	32, // 66: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	38, // 67: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	53, // 68: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	54, // 69: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	34, // 70: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	36, // 71: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	50, // [50:72] is the sub-list for method output_type
+	28, // [28:50] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }
@@ -2889,6 +2967,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 	if File_api_splitkv_v1_admin_proto != nil {
 		return
 	}
+	file_api_splitkv_v1_backup_proto_init()
 	file_api_splitkv_v1_kv_proto_init()
 	file_api_splitkv_v1_shard_proto_init()
 	type x struct{}
@@ -2897,7 +2976,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_admin_proto_rawDesc), len(file_api_splitkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,8 @@ const (
 	Admin_Scatter_FullMethodName        = "/splitkv.v1.Admin/Scatter"
 	Admin_ConfirmDisk_FullMethodName    = "/splitkv.v1.Admin/ConfirmDisk"
 	Admin_ReadShard_FullMethodName      = "/splitkv.v1.Admin/ReadShard"
+	Admin_WritePiece_FullMethodName     = "/splitkv.v1.Admin/WritePiece"
+	Admin_ProbeTarget_FullMethodName    = "/splitkv.v1.Admin/ProbeTarget"
 	Admin_CaptureCluster_FullMethodName = "/splitkv.v1.Admin/CaptureCluster"
 	Admin_RetainCapture_FullMethodName  = "/splitkv.v1.Admin/RetainCapture"
 )
@@ -74,6 +76,10 @@ type AdminClient interface {
 	// ReadShard streams one snapshot of the shard that owns start, from start
 	// on. The receiving node must lead that shard, or hold its capture.
 	ReadShard(ctx context.Context, in *ReadShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadShardResponse], error)
+	// WritePiece is ReadShard into a file of a backup. It fails with FAILED_PRECONDITION if the node cannot write that.
+	WritePiece(ctx context.Context, in *WritePieceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WritePieceResponse], error)
+	// ProbeTarget tests whether the receiving node shares a location with the caller.
+	ProbeTarget(ctx context.Context, in *ProbeTargetRequest, opts ...grpc.CallOption) (*ProbeTargetResponse, error)
 	// CaptureCluster makes the leaders of all user shards keep states that existed
 	// together. They delete them after a minute, unless RetainCapture follows.
 	CaptureCluster(ctx context.Context, in *CaptureClusterRequest, opts ...grpc.CallOption) (*CaptureClusterResponse, error)
@@ -278,6 +284,35 @@ func (c *adminClient) ReadShard(ctx context.Context, in *ReadShardRequest, opts 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ReadShardClient = grpc.ServerStreamingClient[ReadShardResponse]
 
+func (c *adminClient) WritePiece(ctx context.Context, in *WritePieceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WritePieceResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[1], Admin_WritePiece_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WritePieceRequest, WritePieceResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_WritePieceClient = grpc.ServerStreamingClient[WritePieceResponse]
+
+func (c *adminClient) ProbeTarget(ctx context.Context, in *ProbeTargetRequest, opts ...grpc.CallOption) (*ProbeTargetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeTargetResponse)
+	err := c.cc.Invoke(ctx, Admin_ProbeTarget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) CaptureCluster(ctx context.Context, in *CaptureClusterRequest, opts ...grpc.CallOption) (*CaptureClusterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CaptureClusterResponse)
@@ -331,6 +366,10 @@ type AdminServer interface {
 	// ReadShard streams one snapshot of the shard that owns start, from start
 	// on. The receiving node must lead that shard, or hold its capture.
 	ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error
+	// WritePiece is ReadShard into a file of a backup. It fails with FAILED_PRECONDITION if the node cannot write that.
+	WritePiece(*WritePieceRequest, grpc.ServerStreamingServer[WritePieceResponse]) error
+	// ProbeTarget tests whether the receiving node shares a location with the caller.
+	ProbeTarget(context.Context, *ProbeTargetRequest) (*ProbeTargetResponse, error)
 	// CaptureCluster makes the leaders of all user shards keep states that existed
 	// together. They delete them after a minute, unless RetainCapture follows.
 	CaptureCluster(context.Context, *CaptureClusterRequest) (*CaptureClusterResponse, error)
@@ -399,6 +438,12 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadShard not implemented")
+}
+func (UnimplementedAdminServer) WritePiece(*WritePieceRequest, grpc.ServerStreamingServer[WritePieceResponse]) error {
+	return status.Error(codes.Unimplemented, "method WritePiece not implemented")
+}
+func (UnimplementedAdminServer) ProbeTarget(context.Context, *ProbeTargetRequest) (*ProbeTargetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeTarget not implemented")
 }
 func (UnimplementedAdminServer) CaptureCluster(context.Context, *CaptureClusterRequest) (*CaptureClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CaptureCluster not implemented")
@@ -744,6 +789,35 @@ func _Admin_ReadShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ReadShardServer = grpc.ServerStreamingServer[ReadShardResponse]
 
+func _Admin_WritePiece_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WritePieceRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).WritePiece(m, &grpc.GenericServerStream[WritePieceRequest, WritePieceResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_WritePieceServer = grpc.ServerStreamingServer[WritePieceResponse]
+
+func _Admin_ProbeTarget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeTargetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ProbeTarget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ProbeTarget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ProbeTarget(ctx, req.(*ProbeTargetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CaptureCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CaptureClusterRequest)
 	if err := dec(in); err != nil {
@@ -856,6 +930,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_ConfirmDisk_Handler,
 		},
 		{
+			MethodName: "ProbeTarget",
+			Handler:    _Admin_ProbeTarget_Handler,
+		},
+		{
 			MethodName: "CaptureCluster",
 			Handler:    _Admin_CaptureCluster_Handler,
 		},
@@ -868,6 +946,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ReadShard",
 			Handler:       _Admin_ReadShard_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "WritePiece",
+			Handler:       _Admin_WritePiece_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -12,6 +12,9 @@ import (
 // CaptureRetention is how long a node keeps a capture after RetainCapture, or after its own restart.
 const CaptureRetention = time.Hour
 
+// BackupTokenFile holds the token of a BackupTarget.
+const BackupTokenFile = "splitkv-backup.token"
+
 // ValidateIdempotencyResults checks the sizes and the order of results.
 func ValidateIdempotencyResults(results []*IdempotencyResult) error {
 	size := 0

@@ -13,11 +13,11 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/capture"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/piece"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
 const (
-	readBatchBytes = 1 << 20
 	// A node whose disk is low ends a read whose client accepts no batch for sendStallTimeout.
 	sendStallTimeout = 10 * time.Second
 	// releaseTimeout covers the sweep of an abandoned intent.
@@ -94,15 +94,34 @@ func (s *Service) openResolvedReader(ctx context.Context, request *pb.ReadShardR
 	return reader, err
 }
 
-// ReadShard implements pb.AdminServer.
-func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
-	reader, err := s.openResolvedReader(stream.Context(), request)
+func (s *Service) openBackupReader(ctx context.Context, request *pb.ReadShardRequest) (*kv.ShardReader, error) {
+	reader, err := s.openResolvedReader(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The log time of an idle shard does not reach the expiry.
 	if now, isConfirmed := s.node.Load().ReadClusterTime(); isConfirmed && now > reader.MissingResultsExpiry {
 		reader.MissingResultsExpiry = 0
+	}
+	return reader, nil
+}
+
+func newScanError(reader *kv.ShardReader, err error) error {
+	return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, err)
+}
+
+func newRevokedError(reader *kv.ShardReader, request *pb.ReadShardRequest) error {
+	if request.CaptureId != 0 {
+		return convertCaptureError(capture.ErrNotFound)
+	}
+	return newScanError(reader, storage.ErrClosed)
+}
+
+// ReadShard implements pb.AdminServer.
+func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
+	reader, err := s.openBackupReader(stream.Context(), request)
+	if err != nil {
+		return err
 	}
 	return serveReader(reader, request, stream.Send, s.node.Load().IsDiskLow)
 }
@@ -126,10 +145,7 @@ func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func
 		case err := <-result:
 			return err
 		case <-reader.Revoked:
-			if request.CaptureId != 0 {
-				return convertCaptureError(capture.ErrNotFound)
-			}
-			return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, storage.ErrClosed)
+			return newRevokedError(reader, request)
 		case <-stallTicker.C:
 			if isDiskLow() {
 				return status.Errorf(codes.Unavailable, "read shard %d: the client accepted no batch for %v, and the node is low on disk space",
@@ -143,7 +159,7 @@ func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func
 func sendShard(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*pb.ReadShardResponse) error) error {
 	defer reader.Close()
 	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
-	batch.LacksIdempotencyResults = reader.MissingResultsExpiry > reader.Reader.LogTime
+	batch.LacksIdempotencyResults = reader.LacksIdempotencyResults()
 	if batch.LacksIdempotencyResults && !request.AcceptsMissingResults {
 		return status.Errorf(codes.FailedPrecondition, "read shard %d: it was restored without idempotency keys, which this command cannot record; "+
 			"upgrade the command, or wait until %v after the restore", reader.Shard.Id, pb.IdempotencyWindow)
@@ -151,7 +167,7 @@ func sendShard(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*
 	start, batchBytes := request.Start, 0
 	var sendErr error
 	sendIfFull := func(addedBytes int) (more bool) {
-		if batchBytes += addedBytes; batchBytes >= readBatchBytes {
+		if batchBytes += addedBytes; batchBytes >= piece.BlockBytes {
 			sendErr = send(batch)
 			batch, batchBytes = &pb.ReadShardResponse{}, 0
 		}
@@ -171,7 +187,7 @@ func sendShard(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*
 	case sendErr != nil:
 		return sendErr
 	case err != nil:
-		return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, err)
+		return newScanError(reader, err)
 	}
 	return send(batch)
 }

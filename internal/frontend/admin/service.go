@@ -19,6 +19,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/buildinfo"
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/cputime"
@@ -42,6 +43,8 @@ type Service struct {
 	options Options
 	node    atomic.Pointer[node.Node]
 	splits  splitCache
+
+	pieceYielder env.Yielder
 }
 
 // New returns a Service for a node that has not started.

@@ -67,6 +67,8 @@ var accessTable = map[string]access{
 	pb.Admin_ConfirmDisk_FullMethodName:    operateAccess,
 	pb.Admin_CaptureCluster_FullMethodName: operateAccess,
 	pb.Admin_RetainCapture_FullMethodName:  operateAccess,
+	pb.Admin_WritePiece_FullMethodName:     operateAccess,
+	pb.Admin_ProbeTarget_FullMethodName:    operateAccess,
 	pb.Admin_ReadShard_FullMethodName:      operateAccess,
 
 	// Nodes poll Describe and Join while they wait for a cluster.

@@ -68,12 +68,30 @@ func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (
 
 // Scan visits, in order, the records from start to the end of the shard.
 func (s *ShardReader) Scan(start []byte, visit func(*pb.Record) (more bool)) error {
+	return s.scanRecords(start, func(key []byte, stored record) bool { return visit(copyRecord(key, stored)) })
+}
+
+// ScanInPlace is Scan with a record that is valid only during the call of visit.
+func (s *ShardReader) ScanInPlace(start []byte, visit func(*pb.Record) (more bool)) error {
+	visited := &pb.Record{}
+	return s.scanRecords(start, func(key []byte, stored record) bool {
+		visited.Key, visited.Value, visited.Version, visited.ExpiresAtMicros = key, stored.value, uint64(stored.version), int64(stored.expiry)
+		return visit(visited)
+	})
+}
+
+// LacksIdempotencyResults reports whether the shard was restored without results that would not have expired yet.
+func (s *ShardReader) LacksIdempotencyResults() bool {
+	return s.MissingResultsExpiry > s.Reader.LogTime
+}
+
+func (s *ShardReader) scanRecords(start []byte, visit func(key []byte, stored record) (more bool)) error {
 	lockedKeys := slices.Sorted(maps.Keys(s.locked))
 	first, _ := slices.BinarySearch(lockedKeys, string(start))
 	lockedKeys = lockedKeys[first:]
 	more := true
 	visitRecord := func(key []byte, stored record) {
-		more = more && (!stored.isPresent() || visit(copyRecord(key, stored)))
+		more = more && (!stored.isPresent() || visit(key, stored))
 	}
 	visitLocked := func() (key []byte) {
 		key, lockedKeys = []byte(lockedKeys[0]), lockedKeys[1:]

@@ -25,6 +25,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
 
@@ -166,28 +167,12 @@ func sendValue[T any](ctx context.Context, queue chan<- T, value T) error {
 // fileMode keeps a copy of the data as private as the data.
 const fileMode = 0o600
 
-const temporarySuffix = ".tmp"
-
-// replaceFile makes path hold what write writes, atomically and durably. It overwrites
-// path+temporarySuffix, so path must be in a backup's own directory.
-func replaceFile(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
-	if err != nil {
-		return err
-	}
-	return writeAndRename(file, path, write)
-}
-
-// replaceUserFile is replaceFile for a directory that has the user's files, none of which it overwrites except path.
+// replaceUserFile makes path hold what write writes, atomically and durably. It overwrites no other file.
 func replaceUserFile(path string, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".splitkv-*"+temporarySuffix)
+	file, err := os.CreateTemp(filepath.Dir(path), ".splitkv-*"+objectstore.TemporarySuffix)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return writeAndRename(file, path, write)
-}
-
-func writeAndRename(file *os.File, path string, write func(io.Writer) error) error {
 	defer os.Remove(file.Name())
 	defer file.Close()
 	if err := write(file); err != nil {

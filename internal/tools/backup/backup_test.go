@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 )
 
@@ -121,30 +120,6 @@ func TestManifestChecks(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrExist)
 	_, err = Verify(t.Context(), t.TempDir(), new(Progress))
 	require.ErrorContains(t, err, "holds no finished backup")
-}
-
-func FuzzReadPiece(f *testing.F) {
-	block, err := encodeBlock(&pb.LoadRequest{
-		Records:            []*pb.Record{{Key: []byte("b"), Value: []byte("v"), Version: 1}, {Key: []byte("c")}},
-		IdempotencyResults: []*pb.IdempotencyResult{{Partition: []byte("b"), IdempotencyKey: []byte("k"), ExpiresAtMicros: 1}},
-	})
-	require.NoError(f, err)
-	f.Add(block)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		piece := &Piece{Start: []byte("a"), End: []byte("z")}
-		var lastKey []byte
-		err := readPiece(bytes.NewReader(data), piece, func(content *pb.LoadRequest, _ int) error {
-			for _, result := range content.IdempotencyResults {
-				require.True(t, piece.getRange().Contains(result.Partition))
-			}
-			for _, record := range content.Records {
-				require.True(t, piece.getRange().Contains(record.Key) && bytes.Compare(lastKey, record.Key) < 0)
-				lastKey = record.Key
-			}
-			return nil
-		})
-		require.ErrorIs(t, err, ErrCorrupt, "no data has the empty checksum")
-	})
 }
 
 func FuzzDecodeManifest(f *testing.F) {

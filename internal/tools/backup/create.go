@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"crypto/rand"
 	"fmt"
 	"io"
-	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
-// parallelPieceCount pieces are written, verified or restored at once.
+// parallelPieceCount pieces are written, verified or restored by the command at once.
 const parallelPieceCount = 4
 
 // Source is the cluster that a backup reads.
@@ -34,18 +38,20 @@ type CreateOptions struct {
 	Resume bool
 	// PerShard reads each shard at a moment of its own, and pauses no write.
 	PerShard bool
+	// Nodes, if set, write their own pieces where they share the location. The command writes the others.
+	Nodes Nodes
 	// Notify, if set, receives messages for the operator.
 	Notify func(message string)
 }
 
-// Create writes a backup of source into directory, which must be new or empty.
+// Create writes a backup of source to location, which must be new or empty.
 // It holds every write that was acknowledged before the manifest's StartedAt.
-func Create(ctx context.Context, source Source, directory string, options CreateOptions, progress *Progress) (*Manifest, error) {
+func Create(ctx context.Context, source Source, location string, options CreateOptions, progress *Progress) (*Manifest, error) {
 	clusterID, err := source.GetClusterID(ctx)
 	if err != nil {
 		return nil, err
 	}
-	unfinished, err := openUnfinishedBackup(directory, clusterID, options)
+	unfinished, err := openUnfinishedBackup(ctx, location, clusterID, options)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +59,13 @@ func Create(ctx context.Context, source Source, directory string, options Create
 	for _, piece := range unfinished.pieces {
 		progress.add(piece.RecordCount, piece.ByteCount)
 	}
-	writer := pieceWriter{source: source, backup: unfinished, progress: progress, notify: options.Notify}
+	writer := &pieceWriter{
+		source: source, nodes: options.Nodes, backup: unfinished, progress: progress, notify: options.Notify,
+		streamSlots: semaphore.NewWeighted(parallelPieceCount),
+		writeFile: func(name string, write func(io.Writer) error) error {
+			return objectstore.StreamObject(ctx, unfinished.target, name, write)
+		},
+	}
 	if options.PerShard {
 		err = writer.writeLiveShards(ctx)
 	} else {
@@ -62,7 +74,7 @@ func Create(ctx context.Context, source Source, directory string, options Create
 	if err != nil {
 		return nil, err
 	}
-	return unfinished.finish()
+	return unfinished.finish(ctx)
 }
 
 // pieceWriter writes the pieces that a backup lacks.
@@ -71,64 +83,57 @@ type pieceWriter struct {
 	backup   *unfinishedBackup
 	progress *Progress
 	notify   func(string)
+	// writeFile finishes a piece that has been read, even if another has failed meanwhile.
+	writeFile func(name string, write func(io.Writer) error) error
+
+	nodes Nodes
+	// nodeWriters maps an ids.NodeID to its *nodeWriter.
+	nodeWriters     sync.Map
+	streamSlots     *semaphore.Weighted
+	streamingNotice sync.Once
 }
 
-func (w pieceWriter) notifyf(format string, arguments ...any) {
+func (w *pieceWriter) notifyf(format string, arguments ...any) {
 	if w.notify != nil {
 		w.notify(fmt.Sprintf(format, arguments...))
 	}
 }
 
-// namePiece depends only on the piece's first key, so that a resumed backup
-// overwrites the files of the pieces that were interrupted.
-func namePiece(start []byte) string {
-	digest := sha256.Sum256(start)
-	return fmt.Sprintf("%x.piece", digest[:12])
-}
+// newPieceName is random, so that an abandoned attempt that finishes late replaces no piece.
+func newPieceName() string { return rand.Text() + piece.FileSuffix }
 
-// writePiece writes one stream to a durable file. After an error, the piece has a ShardID if the stream had begun.
-func (w pieceWriter) writePiece(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest) (Piece, error) {
-	piece := Piece{File: namePiece(request.Start), Start: request.Start}
-	err := replaceFile(filepath.Join(w.backup.directory, piece.File), func(output io.Writer) error {
-		return w.copyShard(ctx, node, request, &piece, output)
+func (w *pieceWriter) streamPiece(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, piece *Piece) error {
+	return w.writeFile(piece.File, func(output io.Writer) error {
+		return w.copyShard(ctx, node, request, piece, output)
 	})
-	if err != nil {
-		w.progress.add(-piece.RecordCount, -piece.ByteCount)
-	}
-	return piece, err
 }
 
-// copyShard writes one snapshot to output, and describes it in piece as it goes.
-func (w pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, piece *Piece, output io.Writer) error {
-	var checker *pieceChecker
-	request.AcceptsMissingResults = true
+// copyShard writes one snapshot to output, and describes it in written as it goes.
+func (w *pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, written *Piece, output io.Writer) error {
+	var checker *piece.Checker
 	err := w.source.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
 		if checker == nil {
-			if message.Shard == nil || !message.Shard.Range().Contains(piece.Start) {
+			if message.Shard == nil || !message.Shard.Range().Contains(written.Start) {
 				return fmt.Errorf("node %d answered with a shard that does not own the key", node)
 			}
-			piece.End, piece.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
-			piece.Index, piece.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
-			piece.LacksIdempotencyResults = message.LacksIdempotencyResults
-			checker = newPieceChecker(piece)
+			written.End, written.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
+			written.Index, written.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
+			written.LacksIdempotencyResults = message.LacksIdempotencyResults
+			checker = piece.NewChecker(written)
 		}
 		if len(message.Records)+len(message.IdempotencyResults) == 0 {
 			return nil
 		}
 		content := &pb.LoadRequest{Records: message.Records, IdempotencyResults: message.IdempotencyResults}
-		block, err := encodeBlock(content)
+		block, err := piece.EncodeBlock(content)
 		if err != nil {
 			return err
 		}
-		written := make(chan error)
-		go func() { // takes about as long as the checksum
-			_, err := output.Write(block)
-			written <- err
-		}()
-		if err := cmp.Or(checker.addBlock(block, content), <-written); err != nil {
+		_, err = output.Write(block)
+		if err := cmp.Or(checker.AddBlock(block, content), err); err != nil {
 			return err
 		}
-		piece.RecordCount, piece.ByteCount = checker.recordCount, checker.byteCount
+		written.RecordCount, written.ByteCount = checker.RecordCount, checker.ByteCount
 		w.progress.add(len(message.Records), len(block))
 		return nil
 	})
@@ -138,6 +143,6 @@ func (w pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb
 	if checker == nil {
 		return fmt.Errorf("node %d ended the stream without describing a shard", node)
 	}
-	piece.SHA256 = checker.getDigest()
+	written.SHA256 = checker.GetDigest()
 	return nil
 }

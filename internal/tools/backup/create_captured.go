@@ -45,7 +45,7 @@ type capturedShard struct {
 }
 
 // writeCapturedCluster never mixes two captures: if it needs a new one, it drops every finished piece.
-func (w pieceWriter) writeCapturedCluster(ctx context.Context) error {
+func (w *pieceWriter) writeCapturedCluster(ctx context.Context) error {
 	for captureCount := 1; ; captureCount++ {
 		if w.backup.header.Capture == nil || captureCount > 1 {
 			if err := w.captureCluster(ctx); err != nil {
@@ -53,6 +53,7 @@ func (w pieceWriter) writeCapturedCluster(ctx context.Context) error {
 			}
 		}
 		byteCount := w.retainCapture(ctx, false)
+		w.progress.TotalBytes.Store(int64(byteCount))
 		err := w.writeCapturedShards(ctx)
 		if err != nil && !errors.Is(err, errCaptureLost) {
 			w.notifyf("for --resume, the nodes keep the captured state (up to %s) for %v", humanize.IBytes(byteCount), pb.CaptureRetention)
@@ -66,7 +67,7 @@ func (w pieceWriter) writeCapturedCluster(ctx context.Context) error {
 	}
 }
 
-func (w pieceWriter) captureCluster(ctx context.Context) error {
+func (w *pieceWriter) captureCluster(ctx context.Context) error {
 	startedAt := time.Now().UTC()
 	var response *pb.CaptureClusterResponse
 	if err := adminclient.Poll(ctx, func() (_ bool, err error) {
@@ -89,12 +90,12 @@ func (w pieceWriter) captureCluster(ctx context.Context) error {
 	}
 	w.progress.RecordCount.Store(0)
 	w.progress.ByteCount.Store(0)
-	return w.backup.startOver(captured, startedAt)
+	return w.backup.startOver(ctx, captured, startedAt)
 }
 
 // retainCapture renews or discards the capture on all its nodes, and returns its size.
 // It ignores errors: a missed discard costs only space, and a read reports a missed renewal.
-func (w pieceWriter) retainCapture(ctx context.Context, discard bool) uint64 {
+func (w *pieceWriter) retainCapture(ctx context.Context, discard bool) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, retainTimeout)
 	defer cancel()
 	captured, isCalled := w.backup.header.Capture, map[ids.NodeID]bool{}
@@ -113,7 +114,7 @@ func (w pieceWriter) retainCapture(ctx context.Context, discard bool) uint64 {
 	return byteCount.Load()
 }
 
-func (w pieceWriter) writeCapturedShards(ctx context.Context) error {
+func (w *pieceWriter) writeCapturedShards(ctx context.Context) error {
 	isWritten := map[ids.ShardID]bool{}
 	for _, piece := range w.backup.pieces {
 		isWritten[piece.ShardID] = true
@@ -124,7 +125,6 @@ func (w pieceWriter) writeCapturedShards(ctx context.Context) error {
 	result := make(chan error)
 	go func() {
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelPieceCount)
 		for _, shard := range missing {
 			group.Go(func() error {
 				if err := w.writeCapturedShard(ctx, shard); err != nil {
@@ -145,7 +145,7 @@ func (w pieceWriter) writeCapturedShards(ctx context.Context) error {
 	}
 }
 
-func (w pieceWriter) writeCapturedShard(ctx context.Context, shard capturedShard) error {
+func (w *pieceWriter) writeCapturedShard(ctx context.Context, shard capturedShard) error {
 	header := &w.backup.header
 	request := &pb.ReadShardRequest{Start: shard.Start, CaptureId: header.Capture.ID, ShardId: uint64(shard.ShardID)}
 	var deadline time.Time
@@ -160,7 +160,7 @@ func (w pieceWriter) writeCapturedShard(ctx context.Context, shard capturedShard
 		case err == nil && (piece.ShardID != shard.ShardID || piece.Index != shard.Index):
 			return true, fmt.Errorf("%w: the node sent shard %d at index %d", errCaptureLost, piece.ShardID, piece.Index)
 		case err == nil:
-			return true, w.backup.addPiece(piece)
+			return true, w.backup.addPiece(ctx, piece)
 		case ctx.Err() != nil:
 			return true, err
 		case adminclient.IsTransient(err) && time.Now().Before(deadline) && restartCount <= maxPieceRestarts:

@@ -19,18 +19,21 @@ import (
 // maxPieceRestarts bounds how often a piece starts over after its stream broke.
 const maxPieceRestarts = 10
 
+// maxLiveSpanCount spans wait for their leaders at once.
+const maxLiveSpanCount = 256
+
 // writeLiveShards follows keys, because shards split while it runs: it asks for
 // the shard that owns a key, and continues where that shard says it ends.
-func (w pieceWriter) writeLiveShards(ctx context.Context) error {
+func (w *pieceWriter) writeLiveShards(ctx context.Context) error {
 	routes, err := w.source.ListRoutes(ctx, keys.Range{})
 	if err != nil {
 		return err
 	}
-	if err := w.backup.saveProgress(); err != nil {
+	if err := w.backup.saveProgress(ctx); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelPieceCount)
+	group.SetLimit(maxLiveSpanCount)
 	for _, span := range cutAtRoutes(w.backup.listGaps(), routes) {
 		group.Go(func() error { return w.writeLiveSpan(ctx, span) })
 	}
@@ -51,11 +54,11 @@ func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
 	return parts
 }
 
-func (w pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error {
+func (w *pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error {
 	for start := span.Start; ; {
 		piece, err := w.writeLiveShard(ctx, start)
 		if err == nil {
-			err = w.backup.addPiece(piece)
+			err = w.backup.addPiece(ctx, piece)
 		}
 		if err != nil {
 			return fmt.Errorf("back up the shard that owns key %.100q: %w", start, err)
@@ -69,8 +72,8 @@ func (w pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error {
 // writeLiveShard finds the leader for start, and retries while there is none. A
 // piece whose stream breaks starts over, because the rest would come from
 // another snapshot and could tear a transaction.
-func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Piece, err error) {
-	restartCount := 0
+func (w *pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Piece, err error) {
+	restartCount, hasFailed := 0, false
 	err = adminclient.Poll(ctx, func() (bool, error) {
 		routes, err := w.source.ListRoutes(ctx, keys.Range{Start: start, End: keys.Successor(start)})
 		if err != nil {
@@ -90,6 +93,10 @@ func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Pi
 				return false, err
 			}
 			leaderErr = cmp.Or(leaderErr, err)
+		}
+		if !hasFailed { // The wait for a free writer must not count as an outage.
+			hasFailed = true
+			return false, nil
 		}
 		return false, cmp.Or(leaderErr, err)
 	})

@@ -43,14 +43,14 @@ type FilledSource struct {
 // FillLostShards returns cluster with the ranges of shardIDs taken from the backup in directory. It fails if one of them
 // serves, or if the backup names another cluster than backupClusterID, which defaults to cluster's own.
 func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, directory, backupClusterID string) (*FilledSource, error) {
-	manifest, err := readManifest(directory)
+	earlier, err := openBackup(ctx, directory)
 	if err == nil && backupClusterID == "" {
 		backupClusterID, err = cluster.GetClusterID(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if actualID := cmp.Or(manifest.ClusterID, unknownClusterID); actualID != backupClusterID {
+	if actualID := cmp.Or(earlier.Manifest.ClusterID, unknownClusterID); actualID != backupClusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "the cluster of the backup in %s is %s, expected %s; "+
 			"if it does hold this cluster's earlier records, add --fill-cluster-id %[2]s", directory, actualID, backupClusterID)
 	}
@@ -72,7 +72,7 @@ func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, dire
 	if err := probes.Wait(); err != nil {
 		return nil, err
 	}
-	return &FilledSource{Source: cluster, LostRoutes: routes, earlier: &Verified{Manifest: manifest, directory: directory}}, nil
+	return &FilledSource{Source: cluster, LostRoutes: routes, earlier: earlier}, nil
 }
 
 // checkShardIsLost keeps a mistyped ID from rolling back a range whose data still exists.
@@ -123,7 +123,7 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 	span := keys.Range{Start: request.Start, End: header.Shard.End}
 	var pieces []Piece
 	for _, piece := range s.earlier.Manifest.Pieces {
-		if overlap := span.Intersect(piece.getRange()); overlap.Contains(overlap.Start) {
+		if overlap := span.Intersect(piece.GetRange()); overlap.Contains(overlap.Start) {
 			pieces, header.LastVersion = append(pieces, piece), max(header.LastVersion, uint64(piece.LastVersion))
 		}
 	}
@@ -139,7 +139,7 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 				}),
 			})
 		}); err != nil {
-			return fmt.Errorf("fill from %s: %w", s.earlier.directory, err)
+			return fmt.Errorf("fill from %s: %w", s.earlier.store, err)
 		}
 	}
 	return nil

@@ -2,19 +2,17 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
 const (
@@ -25,7 +23,7 @@ const (
 )
 
 // ErrCorrupt marks a backup that fails verification.
-var ErrCorrupt = errors.New("backup is corrupt")
+var ErrCorrupt = piece.ErrCorrupt
 
 // Manifest describes a backup. It is written last, so a directory without one
 // holds an unfinished backup.
@@ -45,29 +43,14 @@ type Manifest struct {
 	SHA256 string `json:"sha256"`
 }
 
-// Piece is the file that holds the keys of [Start, End) as of one log index.
-type Piece struct {
-	File    string      `json:"file"`
-	Start   []byte      `json:"start"`
-	End     []byte      `json:"end"`
-	ShardID ids.ShardID `json:"shard_id"`
-	Index   ids.Index   `json:"index"`
-	// LastVersion is at least every version that a key has had, even a deleted key.
-	LastVersion ids.Version `json:"last_version"`
-	RecordCount int         `json:"record_count"`
-	ByteCount   int         `json:"byte_count"`
-	SHA256      string      `json:"sha256"`
-	// LacksIdempotencyResults is set only in the progress file. A manifest says it with its format version.
-	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
-}
+// Piece is an entry of a manifest.
+type Piece = piece.Descriptor
 
 // HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, may have served a piece,
 // or if a shard still lacked some after the restore of such a backup.
 func (m Manifest) HasAllIdempotencyResults() bool {
 	return m.FormatVersion > formatVersionWithoutResults && (m.IsConsistent || m.HasCheckedResults)
 }
-
-func (p *Piece) getRange() keys.Range { return keys.Range{Start: p.Start, End: p.End} }
 
 func (m Manifest) computeDigest() string {
 	m.SHA256, m.ClusterID, m.HasCheckedResults = "", "", false
@@ -84,30 +67,30 @@ func (m Manifest) checkTiling() error {
 	var next []byte
 	for index, piece := range m.Pieces {
 		isLast := index == len(m.Pieces)-1
-		if !bytes.Equal(piece.Start, next) || !piece.getRange().Contains(piece.Start) || isLast != (len(piece.End) == 0) {
-			return fmt.Errorf("the pieces do not tile the key space at %q, which covers %v", piece.File, piece.getRange())
+		if !bytes.Equal(piece.Start, next) || !piece.GetRange().Contains(piece.Start) || isLast != (len(piece.End) == 0) {
+			return fmt.Errorf("the pieces do not tile the key space at %q, which covers %v", piece.File, piece.GetRange())
 		}
 		next = piece.End
 	}
 	return nil
 }
 
-func writeManifest(directory string, manifest *Manifest) error {
+func writeManifest(ctx context.Context, store objectstore.Store, manifest *Manifest) error {
 	if err := manifest.checkTiling(); err != nil {
 		return err
 	}
 	manifest.SHA256 = manifest.computeDigest()
-	return replaceFile(filepath.Join(directory, manifestName), func(output io.Writer) error {
-		encoder := json.NewEncoder(output)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(manifest)
-	})
+	data, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	return objectstore.WriteObject(ctx, store, manifestName, append(data, '\n'))
 }
 
-func readManifest(directory string) (*Manifest, error) {
-	data, err := os.ReadFile(filepath.Join(directory, manifestName))
+func readManifest(ctx context.Context, store objectstore.Store) (*Manifest, error) {
+	data, err := objectstore.ReadObject(ctx, store, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no finished backup: %w", directory, err)
+		return nil, fmt.Errorf("%s holds no finished backup: %w", store, err)
 	} else if err != nil {
 		return nil, err
 	}

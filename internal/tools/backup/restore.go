@@ -159,11 +159,7 @@ func (r *restoreRun) markResultsMissing(ctx context.Context, duration time.Durat
 // minRestoreOffset versions. An import can raise its counter at once, but cannot
 // aim at a random start.
 func (b *Verified) drawEpochStart() uint64 {
-	var lastVersion uint64
-	for _, piece := range b.Manifest.Pieces {
-		lastVersion = max(lastVersion, uint64(piece.LastVersion))
-	}
-	return drawEpochOffset(minRestoreOffset).raiseVersion(lastVersion, time.Now())
+	return drawEpochOffset(minRestoreOffset).raiseVersion(b.GetLastVersion(), time.Now())
 }
 
 // convertExpiry limits the expiry, because a backup of format version 1 may hold a later one than a load accepts.

@@ -57,11 +57,11 @@ func (r *restoreRun) restoreRecords(ctx context.Context) error {
 func (r *restoreRun) listSpans(ctx context.Context) ([]keys.Range, error) {
 	var firstRoutes []*pb.Route
 	for _, piece := range r.backup.Manifest.Pieces {
-		routes, err := listRoutePage(ctx, r.store, piece.getRange())
+		routes, err := listRoutePage(ctx, r.store, piece.GetRange())
 		if err != nil {
 			return nil, err
 		}
-		if index := slices.IndexFunc(routes, func(route *pb.Route) bool { return piece.getRange().Contains(route.GetShard().GetStart()) }); index >= 0 {
+		if index := slices.IndexFunc(routes, func(route *pb.Route) bool { return piece.GetRange().Contains(route.GetShard().GetStart()) }); index >= 0 {
 			firstRoutes = append(firstRoutes, routes[index])
 		}
 	}
@@ -71,7 +71,7 @@ func (r *restoreRun) listSpans(ctx context.Context) ([]keys.Range, error) {
 func (r *restoreRun) restoreSpan(ctx context.Context, span keys.Range) error {
 	versions := r.marker.getValue().Versions
 	for _, piece := range r.backup.Manifest.Pieces {
-		if overlap := span.Intersect(piece.getRange()); !overlap.Contains(overlap.Start) {
+		if overlap := span.Intersect(piece.GetRange()); !overlap.Contains(overlap.Start) {
 			continue
 		}
 		if err := r.backup.visitPiece(ctx, piece, func(next block) error {

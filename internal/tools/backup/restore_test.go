@@ -50,12 +50,12 @@ func TestRestoreCoversTheRestOfTheWindowOfMissingResults(t *testing.T) {
 	_, complete := createVerifiedBackup(t)
 	require.Zero(t, complete.getMissingResultsDuration())
 	complete.Manifest.FormatVersion, complete.Manifest.StartedAt = formatVersionWithoutResults, time.Now().Add(-time.Hour)
-	require.NoError(t, writeManifest(complete.directory, complete.Manifest))
+	require.NoError(t, writeManifest(t.Context(), complete.store, complete.Manifest))
 	for age, expected := range map[time.Duration]time.Duration{
 		-time.Hour: pb.IdempotencyWindow, 4 * time.Minute: 6 * time.Minute, 11 * time.Minute: 0, 2 * time.Hour: pb.IdempotencyWindow,
 	} {
-		require.NoError(t, os.Chtimes(filepath.Join(complete.directory, manifestName), time.Time{}, time.Now().Add(-age)))
-		verified, err := Verify(t.Context(), complete.directory, new(Progress))
+		require.NoError(t, os.Chtimes(filepath.Join(complete.store.String(), manifestName), time.Time{}, time.Now().Add(-age)))
+		verified, err := Verify(t.Context(), complete.store.String(), new(Progress))
 		require.NoError(t, err)
 		target := newFakeCluster()
 		require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -66,17 +67,39 @@ func (s *ClusterSource) ReadShard(
 	ctx context.Context, nodeID ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,
 ) error {
 	return s.callNode(ctx, nodeID, func(node *adminclient.Client) error {
-		stream, err := node.ReadShard(ctx, request)
-		for err == nil {
-			var message *pb.ReadShardResponse
-			if message, err = stream.Recv(); errors.Is(err, io.EOF) {
-				return nil
-			} else if err == nil {
-				err = visit(message)
-			}
-		}
+		return visitStream(ctx, node.ReadShard, request, visit)
+	})
+}
+
+// ProbeTarget implements Nodes.
+func (s *ClusterSource) ProbeTarget(ctx context.Context, nodeID ids.NodeID, request *pb.ProbeTargetRequest) error {
+	return s.callNode(ctx, nodeID, func(node *adminclient.Client) error {
+		_, err := node.ProbeTarget(ctx, request)
 		return err
 	})
+}
+
+// WritePiece implements Nodes.
+func (s *ClusterSource) WritePiece(
+	ctx context.Context, nodeID ids.NodeID, request *pb.WritePieceRequest, visit func(*pb.WritePieceResponse) error,
+) error {
+	return s.callNode(ctx, nodeID, func(node *adminclient.Client) error { return visitStream(ctx, node.WritePiece, request, visit) })
+}
+
+func visitStream[Request, Response any](
+	ctx context.Context, call func(context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Response], error),
+	request *Request, visit func(*Response) error,
+) error {
+	stream, err := call(ctx, request)
+	for err == nil {
+		var message *Response
+		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = visit(message)
+		}
+	}
+	return err
 }
 
 func (s *ClusterSource) refreshAddresses(ctx context.Context) error {

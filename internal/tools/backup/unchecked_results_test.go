@@ -13,12 +13,12 @@ import (
 func TestRestoreAssumesMissingResultsInPerShardBackupOfEarlierRelease(t *testing.T) {
 	_, created := createVerifiedBackup(t)
 	created.Manifest.IsConsistent, created.Manifest.HasCheckedResults = false, true
-	require.NoError(t, writeManifest(created.directory, created.Manifest))
-	path := filepath.Join(created.directory, manifestName)
+	require.NoError(t, writeManifest(t.Context(), created.store, created.Manifest))
+	path := filepath.Join(created.store.String(), manifestName)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	getMissingDuration := func() time.Duration {
-		verified, err := Verify(t.Context(), created.directory, new(Progress))
+		verified, err := Verify(t.Context(), created.store.String(), new(Progress))
 		require.NoError(t, err)
 		target := newFakeCluster()
 		require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))
@@ -38,11 +38,11 @@ func TestResumedBackupOfEarlierReleaseMayLackResults(t *testing.T) {
 			header := `{"format_version":2,"cluster_id":"cluster","started_at":"2026-01-01T00:00:00Z"}`
 			require.NoError(t, os.WriteFile(filepath.Join(directory, progressFileName), []byte(header), fileMode))
 		}
-		unfinished, err := openUnfinishedBackup(directory, "cluster", CreateOptions{PerShard: true, Resume: true})
+		unfinished, err := openUnfinishedBackup(t.Context(), directory, "cluster", CreateOptions{PerShard: true, Resume: true})
 		require.NoError(t, err)
-		require.NoError(t, unfinished.saveProgress())
-		require.NoError(t, unfinished.addPiece(Piece{}))
-		manifest, err := unfinished.finish()
+		require.NoError(t, unfinished.saveProgress(t.Context()))
+		require.NoError(t, unfinished.addPiece(t.Context(), Piece{}))
+		manifest, err := unfinished.finish(t.Context())
 		unfinished.close()
 		require.NoError(t, err)
 		require.Equal(t, !isResumed, manifest.HasAllIdempotencyResults())

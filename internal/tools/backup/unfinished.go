@@ -2,25 +2,26 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
 // progressFileName is a file of JSON lines: a progressHeader, then each finished Piece.
 const progressFileName = "progress.jsonl"
-
-// lockFileName is locked by the command that writes the directory. Network file systems lock only files.
-const lockFileName = "splitkv-backup.lock"
 
 type progressHeader struct {
 	FormatVersion int       `json:"format_version"`
@@ -32,39 +33,39 @@ type progressHeader struct {
 	HasCheckedResults bool `json:"results_checked,omitempty"`
 }
 
-// unfinishedBackup is a backup directory that has no manifest yet.
+// unfinishedBackup is a location that has no manifest yet.
 type unfinishedBackup struct {
-	directory string
-	lock      *os.File
-	header    progressHeader
+	target *target
+	header progressHeader
 
 	mutex  sync.Mutex
-	file   *os.File
 	pieces []Piece
+
+	// saveMutex is held while the progress file is written. That has the first savedCount pieces.
+	saveMutex  sync.Mutex
+	savedCount int
 }
 
-func openUnfinishedBackup(directory, clusterID string, options CreateOptions) (*unfinishedBackup, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := openLockedFile(filepath.Join(directory, lockFileName), 0)
+func openUnfinishedBackup(ctx context.Context, location, clusterID string, options CreateOptions) (*unfinishedBackup, error) {
+	target, err := openTarget(location)
 	if err != nil {
 		return nil, err
 	}
 	b := &unfinishedBackup{
-		directory: directory, lock: lock,
+		target: target,
 		header: progressHeader{FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC(), HasCheckedResults: true},
 	}
-	data, err := os.ReadFile(filepath.Join(directory, progressFileName))
+	data, err := objectstore.ReadObject(ctx, target, progressFileName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = checkEmptyDirectory(directory)
+		err = target.checkEmpty(ctx)
 	case err == nil && !options.Resume:
-		err = fmt.Errorf("%s holds an unfinished backup, which --resume continues: %w", directory, os.ErrExist)
+		err = fmt.Errorf("%s holds an unfinished backup, which --resume continues: %w", target, os.ErrExist)
 	case err == nil:
-		if err = b.decodeProgress(data, clusterID, options.PerShard); err == nil {
-			err = b.saveProgress()
-		}
+		err = b.decodeProgress(ctx, data, clusterID, options.PerShard)
+	}
+	if err == nil {
+		err = target.writeToken(ctx)
 	}
 	if err != nil {
 		b.close()
@@ -73,65 +74,66 @@ func openUnfinishedBackup(directory, clusterID string, options CreateOptions) (*
 	return b, nil
 }
 
-// saveProgress writes the progress file anew, which drops a torn last line, and opens it for addPiece.
-func (b *unfinishedBackup) saveProgress() (err error) {
-	b.file.Close() // accepts a nil file
-	path := filepath.Join(b.directory, progressFileName)
-	if err := replaceFile(path, b.encodeProgress); err != nil {
+func (b *unfinishedBackup) saveProgress(ctx context.Context) error {
+	var encoded bytes.Buffer
+	b.mutex.Lock()
+	pieceCount, err := len(b.pieces), b.encodeProgress(&encoded)
+	b.mutex.Unlock()
+	if err = cmp.Or(err, b.target.checkToken(ctx)); err != nil {
 		return err
 	}
-	b.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, fileMode)
-	return err
+	if err := objectstore.WriteObject(ctx, b.target, progressFileName, encoded.Bytes()); err != nil {
+		return err
+	}
+	b.savedCount = pieceCount
+	return nil
 }
 
 // startOver switches to another capture and forgets all pieces, in one durable step.
-func (b *unfinishedBackup) startOver(captured *capturedCluster, startedAt time.Time) error {
+func (b *unfinishedBackup) startOver(ctx context.Context, captured *capturedCluster, startedAt time.Time) error {
 	b.header.Capture, b.header.StartedAt, b.pieces = captured, startedAt, nil
-	if err := b.saveProgress(); err != nil {
+	if err := b.saveProgress(ctx); err != nil {
 		return err
 	}
-	names, err := fs.Glob(os.DirFS(b.directory), "*.piece*")
-	for _, name := range names {
-		err = errors.Join(err, os.Remove(filepath.Join(b.directory, name)))
+	return b.deleteAbandonedFiles(ctx)
+}
+
+// deleteAbandonedFiles deletes the files of interrupted writes, and the pieces that the backup does not list.
+func (b *unfinishedBackup) deleteAbandonedFiles(ctx context.Context) error {
+	isListed := map[string]bool{}
+	for _, listed := range b.pieces {
+		isListed[listed.File] = true
 	}
-	return err
-}
-
-func (b *unfinishedBackup) close() {
-	b.file.Close()
-	os.Remove(b.lock.Name())
-	b.lock.Close()
-}
-
-// checkEmptyDirectory accepts the files of a backup that was killed before it had saved any progress,
-// and the directory that mkfs leaves in the root of a new volume.
-func checkEmptyDirectory(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if name := entry.Name(); name != lockFileName && name != progressFileName+temporarySuffix && name != "lost+found" {
-			return fmt.Errorf("backup directory %s is not empty, as it holds %q: %w", directory, name, os.ErrExist)
+	names, err := objectstore.ListNames(ctx, b.target, "", "")
+	for _, name := range names {
+		isOwn := strings.Contains(name, piece.FileSuffix) || strings.HasPrefix(name, ownFilePrefix) ||
+			strings.HasPrefix(name, progressFileName) || strings.HasPrefix(name, manifestName)
+		if isOwn && strings.HasSuffix(name, objectstore.TemporarySuffix) || strings.HasSuffix(name, piece.FileSuffix) && !isListed[name] {
+			err = errors.Join(err, b.target.Delete(ctx, name))
 		}
 	}
 	return err
 }
 
-func (b *unfinishedBackup) decodeProgress(data []byte, clusterID string, isPerShard bool) error {
+func (b *unfinishedBackup) close() { b.target.close() }
+
+func (b *unfinishedBackup) decodeProgress(ctx context.Context, data []byte, clusterID string, isPerShard bool) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	b.header = progressHeader{}
 	if err := decoder.Decode(&b.header); err != nil || b.header.FormatVersion > formatVersion {
-		return fmt.Errorf("%s in %s is not of format version %d or an earlier one", progressFileName, b.directory, formatVersion)
+		return fmt.Errorf("%s in %s is not of format version %d or an earlier one", progressFileName, b.target, formatVersion)
 	}
 	b.header.FormatVersion = formatVersion
 	if b.header.ClusterID != clusterID {
 		return fmt.Errorf("%s holds an unfinished backup of cluster %s, not of cluster %s: %w",
-			b.directory, b.header.ClusterID, clusterID, os.ErrExist)
+			b.target, b.header.ClusterID, clusterID, os.ErrExist)
 	}
 	if wasPerShard := b.header.Capture == nil; wasPerShard != isPerShard {
-		return fmt.Errorf("%s holds an unfinished backup that only --per-shard=%t continues: %w", b.directory, wasPerShard, os.ErrExist)
+		return fmt.Errorf("%s holds an unfinished backup that only --per-shard=%t continues: %w", b.target, wasPerShard, os.ErrExist)
 	}
 	// A piece whose line or file is incomplete is written again.
 	for piece := (Piece{}); decoder.Decode(&piece) == nil; piece = (Piece{}) {
-		if info, err := os.Stat(filepath.Join(b.directory, namePiece(piece.Start))); err == nil && info.Size() == int64(piece.ByteCount) {
+		if info, err := b.target.Stat(ctx, piece.File); err == nil && info.ByteCount == int64(piece.ByteCount) {
 			b.pieces = append(b.pieces, piece)
 		}
 	}
@@ -147,13 +149,22 @@ func (b *unfinishedBackup) encodeProgress(output io.Writer) error {
 	return err
 }
 
-// addPiece records a piece whose file is durable. The record needs no sync,
-// because its loss only repeats the piece.
-func (b *unfinishedBackup) addPiece(piece Piece) error {
+// addPiece records a piece whose file is durable, even if ctx ends meanwhile. Concurrent calls share a write.
+func (b *unfinishedBackup) addPiece(ctx context.Context, piece Piece) error {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	b.pieces = append(b.pieces, piece)
-	return json.NewEncoder(b.file).Encode(piece)
+	pieceCount := len(b.pieces)
+	b.mutex.Unlock()
+
+	saveContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })()
+	b.saveMutex.Lock()
+	defer b.saveMutex.Unlock()
+	if b.savedCount >= pieceCount {
+		return nil
+	}
+	return b.saveProgress(saveContext)
 }
 
 func (b *unfinishedBackup) sortPieces() {
@@ -175,7 +186,7 @@ func (b *unfinishedBackup) listGaps() (gaps []keys.Range) {
 	return append(gaps, keys.Range{Start: start})
 }
 
-func (b *unfinishedBackup) finish() (*Manifest, error) {
+func (b *unfinishedBackup) finish(ctx context.Context) (*Manifest, error) {
 	b.sortPieces()
 	manifest := &Manifest{
 		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
@@ -187,8 +198,14 @@ func (b *unfinishedBackup) finish() (*Manifest, error) {
 			manifest.IsConsistent = false // That format lacks the field, so its readers would compute another digest.
 		}
 	}
-	if err := writeManifest(b.directory, manifest); err != nil {
+	if err := b.target.checkToken(ctx); err != nil {
 		return nil, err
 	}
-	return manifest, os.Remove(b.file.Name())
+	if err := b.deleteAbandonedFiles(ctx); err != nil {
+		return nil, err
+	}
+	if err := writeManifest(ctx, b.target, manifest); err != nil {
+		return nil, err
+	}
+	return manifest, b.target.Delete(ctx, progressFileName)
 }

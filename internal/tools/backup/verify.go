@@ -3,9 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +12,8 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
 // parallelBlockCount blocks of one piece are loaded at once.
@@ -29,7 +28,7 @@ type Verified struct {
 	// Notify, if set, receives a message for each key that a restore leaves absent, and for a long wait.
 	Notify func(message string)
 
-	directory  string
+	store      objectstore.Store
 	hasResults atomic.Bool
 	// finishedAt is after the manifest was written.
 	finishedAt time.Time
@@ -37,17 +36,26 @@ type Verified struct {
 	blockStarts []string
 }
 
-// Verify reads the whole backup in directory. It needs no cluster.
-func Verify(ctx context.Context, directory string, progress *Progress) (*Verified, error) {
-	manifest, err := readManifest(directory)
+// openBackup reads only the manifest of the backup at location.
+func openBackup(ctx context.Context, location string) (*Verified, error) {
+	store, err := objectstore.Open(location)
 	if err != nil {
 		return nil, err
 	}
-	info, err := os.Stat(filepath.Join(directory, manifestName))
+	manifest, err := readManifest(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	backup := &Verified{Manifest: manifest, directory: directory, finishedAt: info.ModTime().Add(modificationTimeResolution)}
+	info, err := store.Stat(ctx, manifestName)
+	return &Verified{Manifest: manifest, store: store, finishedAt: info.ModifiedAt.Add(modificationTimeResolution)}, err
+}
+
+// Verify reads the whole backup at location. It needs no cluster.
+func Verify(ctx context.Context, location string, progress *Progress) (*Verified, error) {
+	backup, err := openBackup(ctx, location)
+	if err != nil {
+		return nil, err
+	}
 	var mutex sync.Mutex
 	if err := backup.visitBlocks(ctx, progress, func(_ context.Context, next block) error {
 		if next.results != nil {
@@ -104,16 +112,41 @@ func (b *Verified) addTotalBytes(progress *Progress) {
 	}
 }
 
+func (b *Verified) readPiece(ctx context.Context, descriptor *Piece, visit func(content *pb.LoadRequest, byteCount int) error) error {
+	return piece.Read(ctx, b.store, descriptor, visit)
+}
+
+// ReadRecords passes the records of span to visit, in key order, and in batches that fit one request of a load.
+func (b *Verified) ReadRecords(ctx context.Context, span keys.Range, visit func([]*pb.Record) error) error {
+	for _, piece := range b.Manifest.Pieces {
+		if !piece.GetRange().Overlaps(span) {
+			continue
+		}
+		if err := b.visitPiece(ctx, piece, func(next block) error {
+			if records := slices.DeleteFunc(next.records, func(record *pb.Record) bool { return !span.Contains(record.Key) }); len(records) > 0 {
+				return visit(records)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetLastVersion returns at least every version that a key of the backup has had.
+func (b *Verified) GetLastVersion() (lastVersion uint64) {
+	for _, piece := range b.Manifest.Pieces {
+		lastVersion = max(lastVersion, uint64(piece.LastVersion))
+	}
+	return lastVersion
+}
+
 // visitPiece calls visit for every block of piece, with the records in key order.
 func (b *Verified) visitPiece(ctx context.Context, piece Piece, visit func(block) error) error {
-	file, err := os.OpenInRoot(b.directory, piece.File) // A manifest cannot name a file outside it.
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	defer file.Close()
 	// A block's span ends at the first key of the next.
-	last := block{span: piece.getRange()}
-	if err := readPiece(file, &piece, func(content *pb.LoadRequest, byteCount int) error {
+	last := block{span: piece.GetRange()}
+	if err := b.readPiece(ctx, &piece, func(content *pb.LoadRequest, byteCount int) error {
 		if len(content.IdempotencyResults) > 0 {
 			if err := visit(block{results: content.IdempotencyResults}); err != nil {
 				return err

@@ -30,19 +30,23 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Back up a running cluster",
-		Long: `Write one state of the whole cluster into a new or empty DIRECTORY. Writes
-pause for at most 50 ms, unless the command reports otherwise, and shards may
-split or move meanwhile. It needs the admin role.`,
+		Long: `Write one state of the whole cluster into a new or empty DIRECTORY, which may
+be s3://BUCKET/PREFIX. Nodes that share it write their own shards, and the command
+copies the others. Writes pause for at most 50 ms, unless the command reports
+otherwise, and shards may split or move meanwhile. It needs the admin role.`,
 		Args: cobra.ExactArgs(1),
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 			createOptions.Notify = newProgressPrinter(command).printNotice
-			var source backup.Source = &backup.ClusterSource{Admin: admin}
+			cluster := &backup.ClusterSource{Admin: admin}
+			var source backup.Source = cluster
 			if command.Flags().Changed("lost-shards") {
 				filled, err := fillLostShards(command, source, lostShards, fillDirectory, fillClusterID)
 				if err != nil {
 					return classifyTransferError(err)
 				}
 				source, createOptions.PerShard = filled, true
+			} else {
+				createOptions.Nodes = cluster
 			}
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
 				manifest, err := backup.Create(command.Context(), source, arguments[0], createOptions, progress)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
@@ -80,7 +81,7 @@ func classifyTransferError(err error) error {
 	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch),
 		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys):
 		return withExitCode(exitConflict, err)
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, objectstore.ErrInvalidLocation):
 		return withExitCode(exitUsage, err)
 	}
 	return err
