@@ -93,6 +93,10 @@ func waitUntilIdle() {
 func (c cluster) measureIdleMove(ctx context.Context, name string, shard uint64, from, to int) error {
 	evictFiles(c.listTables(1, shard))
 	evictFiles(c.listTables(0, shard))
+	return c.measureMove(ctx, name, shard, from, to)
+}
+
+func (c cluster) measureMove(ctx context.Context, name string, shard uint64, from, to int) error {
 	startSeconds, start := sumNodeCPUSeconds(), time.Now()
 	if err := c.moveReplica(ctx, shard, from, to); err != nil {
 		return err
@@ -117,9 +121,9 @@ func (c cluster) moveReplica(ctx context.Context, shard uint64, from, to int) er
 	return err
 }
 
-func (c cluster) splitOffQuarter(ctx context.Context) (childID uint64, err error) {
-	key := formatKey(getRowCount() / 4)
-	response, err := c.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: shardID, Key: []byte(key[:len(key)-len("000")])})
+func (c cluster) splitBefore(ctx context.Context, shard uint64, row int) (leftID uint64, err error) {
+	key := formatKey(row)
+	response, err := c.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard, Key: []byte(key[:len(key)-len("000")])})
 	if err != nil {
 		return 0, err
 	}

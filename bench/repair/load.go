@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,37 @@ func loadRows(ctx context.Context, store *client.Client) error {
 	return group.Wait()
 }
 
+// writeRandomRow updates one of the first rowCount rows, of which a few are much busier than the rest.
+func writeRandomRow(ctx context.Context, store *client.Client, rowCount int) error {
+	const scatterFactor = 2654435761
+	row := rand.IntN(rand.IntN(rand.IntN(rowCount)+1)+1) * scatterFactor % rowCount
+	_, err := store.Put(ctx, formatKey(row), makeValue(), client.IfPresent())
+	return err
+}
+
+// measureSaturatedMove runs split, and at once move, while a closed loop keeps the leader of the first rowCount rows busy.
+func measureSaturatedMove(ctx context.Context, store *client.Client, rowCount int, split, move func() error) error {
+	var writers errgroup.Group
+	var writeCount atomic.Int64
+	var isFinished atomic.Bool
+	for range *writerCount {
+		writers.Go(func() (err error) {
+			for ; err == nil && !isFinished.Load(); writeCount.Add(1) {
+				err = writeRandomRow(ctx, store, rowCount)
+			}
+			return err
+		})
+	}
+	time.Sleep(baselineDuration)
+	earlierRate, err := float64(writeCount.Load())/baselineDuration.Seconds(), split()
+	if start, startCount := time.Now(), writeCount.Load(); err == nil {
+		err = move()
+		fmt.Printf("writes/s: %.0f before, %.0f during\n", earlierRate, float64(writeCount.Load()-startCount)/time.Since(start).Seconds())
+	}
+	isFinished.Store(true)
+	return errors.Join(err, writers.Wait())
+}
+
 // measureLatency compares the p99 of conditional writes before and during move.
 func measureLatency(ctx context.Context, store *client.Client, move func() error) error {
 	var p99s []time.Duration
@@ -73,9 +105,7 @@ func writeDuring(ctx context.Context, store *client.Client, phase func() error) 
 	for scheduled, isLast := time.Now(), false; !isLast; scheduled = scheduled.Add(time.Second / time.Duration(*writeRate)) {
 		time.Sleep(time.Until(scheduled))
 		writes.Go(func() error {
-			const scatterFactor = 2654435761
-			row := rand.IntN(rand.IntN(rand.IntN(rowCount)+1)+1) * scatterFactor % rowCount
-			_, err := store.Put(ctx, formatKey(row), makeValue(), client.IfPresent())
+			err := writeRandomRow(ctx, store, rowCount)
 			mutex.Lock()
 			defer mutex.Unlock()
 			latencies = append(latencies, time.Since(scheduled))

@@ -3,7 +3,8 @@
 // Command repair measures how fast a replica is rebuilt, on four nodes of one machine.
 //
 // It loads one shard, and times a plain copy of a replica's files. It then moves a replica:
-// idle, under load, and as the child of a split. The idle copies read from a cold page cache.
+// idle, under load, as the child of a split, and as a new child that writes saturate.
+// The idle copies read from a cold page cache.
 // At the end, the replicas must be equal.
 //
 //	go run ./bench/repair -binary ./splitkv -value-bytes 64
@@ -27,6 +28,7 @@ var (
 	dataMiB       = flag.Int("data-mib", 1024, "size of the shard's keys and values")
 	valueBytes    = flag.Int("value-bytes", 256, "size of each value")
 	writeRate     = flag.Int("rate", 10_000, "conditional writes per second during the move under load")
+	writerCount   = flag.Int("writers", 4000, "concurrent writers during the move of the busy child")
 	coresPerNode  = flag.Int("cores", 4, "cores of each node; 0 pins none")
 	nodeArguments = flag.String("node-arguments", "", "added to each `node start`")
 )
@@ -67,8 +69,14 @@ func run(ctx context.Context) (err error) {
 		func() error {
 			return measureLatency(ctx, store, func() error { return c.moveReplica(ctx, shardID, 3, 2) })
 		},
-		func() (err error) { childID, err = c.splitOffQuarter(ctx); return err },
+		func() (err error) { childID, err = c.splitBefore(ctx, shardID, getRowCount()/2); return err },
 		func() error { return c.measureIdleMove(ctx, "child", childID, 2, 3) },
+		func() error {
+			rowCount := getRowCount() / 4
+			return measureSaturatedMove(ctx, store, rowCount,
+				func() (err error) { childID, err = c.splitBefore(ctx, childID, rowCount); return err },
+				func() error { return c.measureMove(ctx, "busy child", childID, 3, 2) })
+		},
 	} {
 		if err := step(); err != nil {
 			return err

@@ -80,8 +80,6 @@ type Engine struct {
 	scanYielder                *env.Yielder
 
 	flushedBytes atomic.Uint64
-	// tableCopyBytes is the memory that FileStreams have reserved for copies of tables.
-	tableCopyBytes atomic.Int64
 }
 
 // NewEngine returns an engine with no open store.

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,13 +14,11 @@ import (
 )
 
 const (
-	// A stream returns files about streamBatchCount times. Its sender holds two
-	// or three such batches in memory, and offers each with the list of all earlier files.
+	// A stream returns files about streamBatchCount times, and its sender offers
+	// each batch with the list of all earlier files. Only rewritten rows are held in memory.
 	streamBatchCount    = 64
 	minStreamBatchBytes = 4 << 20
 	maxStreamBatchBytes = 32 << 20
-	// maxTableCopyBytes hold three tables of a compaction, which cannot be divided.
-	maxTableCopyBytes = 128 << 20
 
 	// Rewriting rows takes several times the CPU of copying tables. It still ends sooner if more than
 	// maxCopiedGarbageShare of the tables is garbage, or if they are smaller on average
@@ -30,8 +29,15 @@ const (
 
 // StreamedFile is one file of a FileStream.
 type StreamedFile struct {
-	Name string
-	Data []byte
+	Name      string
+	ByteCount int
+}
+
+// fileContent is a *database.TableContent or a *memoryContent.
+type fileContent interface {
+	io.ReadCloser
+	// Len returns the number of unread bytes.
+	Len() int
 }
 
 // FileStream turns a store's state at one mark into the files of a directory that
@@ -50,8 +56,9 @@ type FileStream struct {
 	rows           *rowRewriter          // nil before the first step
 	batch          []StreamedFile
 	batchBytes     int
-	reservedBytes  int64
-	buffers        streamBuffers
+	// unread holds the contents of the prepared files that have unread bytes, in order.
+	unread  []fileContent
+	buffers streamBuffers
 }
 
 // StreamFiles captures the last applied mark and state. It belongs to the writer. The
@@ -89,7 +96,7 @@ func (s *Store) snapshotFiles() (*Snapshot, error) {
 func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord, isStateInFiles, mayCopyTables bool) (_ *FileStream, err error) {
 	f := &FileStream{store: s, snapshot: snapshot, record: record, estimatedBytes: s.DiskBytes(), isStateInFiles: isStateInFiles}
 	// A copier keeps the tables that compactions replace, and a short disk needs their space.
-	if !mayCopyTables || s.db.Compactions.IsDiskShort() || !f.reserveCopyMemory() {
+	if !mayCopyTables || s.db.Compactions.IsDiskShort() {
 		return f, nil
 	}
 	// A flush may have ended since snapshot. It cannot pass the mark while the writer is here,
@@ -101,31 +108,19 @@ func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord, isStateInF
 	return f, nil
 }
 
-// reserveCopyMemory admits one stream, and others up to half of the memory tables' share. Rewriting needs less memory.
-func (f *FileStream) reserveCopyMemory() bool {
-	engine := f.store.engine
-	f.reservedBytes = min(f.estimatedBytes, maxTableCopyBytes)
-	if engine.tableCopyBytes.Add(f.reservedBytes) > max(f.reservedBytes, engine.options.MemoryBytes/2) {
-		f.releaseTables()
-		return false
-	}
-	return true
-}
-
 func (f *FileStream) releaseTables() {
 	if f.tables != nil {
 		f.tables.Close()
 	}
-	f.store.engine.tableCopyBytes.Add(-f.reservedBytes)
-	f.tables, f.reservedBytes = nil, 0
+	f.tables = nil
 }
 
 // GetIndex returns a log index that the captured state has reached.
 func (f *FileStream) GetIndex() ids.Index { return f.record.mark.Index }
 
-// WriteStep does a short part of the work, and returns the files that are
-// ready. It blocks on I/O, and must not be called after isLast or an error.
-func (f *FileStream) WriteStep() (files []StreamedFile, isLast bool, err error) {
+// PrepareFiles does a short part of the work, and returns the files that are ready for
+// ReadContent. It blocks on I/O, and must not be called after isLast or an error.
+func (f *FileStream) PrepareFiles() (files []StreamedFile, isLast bool, err error) {
 	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes))
 	if f.rows == nil {
 		if f.tables != nil && !f.isCopyFaster() {
@@ -135,24 +130,47 @@ func (f *FileStream) WriteStep() (files []StreamedFile, isLast bool, err error) 
 			return nil, false, err
 		}
 	}
-	var file StreamedFile
+	var name string
+	var content fileContent
 	if f.tables != nil && f.tables.GetRemainingCount() > 0 {
-		file.Name, file.Data, err = f.tables.CopyNext(f.buffers.take)
+		name, content, err = f.tables.CopyNext()
 	} else {
-		file, isLast, err = f.rows.writeStep(&f.buffers)
+		name, content, isLast, err = f.rows.writeStep(&f.buffers)
 	}
-	if file.Name != "" {
-		f.batch, f.batchBytes = append(f.batch, file), f.batchBytes+cap(file.Data)
+	if name != "" {
+		f.addFile(name, content)
 	}
-	switch {
-	case err != nil:
+	if err == nil && isLast {
+		err = f.addMetadataFiles()
+	}
+	if err != nil {
 		return nil, false, err
-	case isLast:
-		files, err = f.appendMetadataFiles(f.batch)
-	case f.tables == nil || f.batchBytes >= targetBytes/2:
+	}
+	if isLast || f.tables == nil || f.batchBytes >= targetBytes/2 {
 		files, f.batch, f.batchBytes = f.batch, nil, 0
 	}
-	return files, isLast, err
+	return files, isLast, nil
+}
+
+func (f *FileStream) addFile(name string, content fileContent) {
+	f.batch, f.batchBytes = append(f.batch, StreamedFile{name, content.Len()}), f.batchBytes+content.Len()
+	if content.Len() > 0 {
+		f.unread = append(f.unread, content)
+	}
+}
+
+// ReadContent fills buffer with the next bytes of the files that PrepareFiles has returned, which must
+// belong to one file. It blocks on I/O, and fails if a block of the store's rows is damaged.
+func (f *FileStream) ReadContent(buffer []byte) error {
+	if len(buffer) == 0 {
+		return nil
+	}
+	content := f.unread[0]
+	if _, err := io.ReadFull(content, buffer); err != nil || content.Len() > 0 {
+		return err
+	}
+	f.unread = slices.Delete(f.unread, 0, 1)
+	return content.Close()
 }
 
 func (f *FileStream) isCopyFaster() bool {
@@ -167,11 +185,8 @@ func (f *FileStream) isCopyFaster() bool {
 	return float64(garbage.sumBytes()) <= maxCopiedGarbageShare*float64(s.DiskBytes())
 }
 
-// Recycle lets a later file reuse the memory of data, which nothing may read any more. Any task may call it.
-func (f *FileStream) Recycle(data []byte) { f.buffers.put(data) }
-
-// appendMetadataFiles adds the state's table, and a database that lists the copied tables and ingests the others.
-func (f *FileStream) appendMetadataFiles(files []StreamedFile) ([]StreamedFile, error) {
+// addMetadataFiles adds the state's table, and a database that lists the copied tables and ingests the others.
+func (f *FileStream) addMetadataFiles() error {
 	memory := vfs.NewMem()
 	err := f.store.engine.shared.WriteEmpty(memory)
 	if err == nil && f.tables != nil {
@@ -181,17 +196,17 @@ func (f *FileStream) appendMetadataFiles(files []StreamedFile) ([]StreamedFile, 
 		err = f.writeStateFile(memory)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	names, err := memory.List("")
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		data, err := diskio.ReadFile(memory, name)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		files = append(files, StreamedFile{name, data})
+		f.addFile(name, f.buffers.newContent(data))
 	}
-	return files, err
+	return err
 }
 
 func (f *FileStream) writeStateFile(fs vfs.FS) error {
@@ -212,6 +227,9 @@ func (f *FileStream) writeStateFile(fs vfs.FS) error {
 func (f *FileStream) Close() {
 	if f.rows != nil {
 		f.rows.close()
+	}
+	for _, content := range f.unread {
+		_ = content.Close() // it was only read
 	}
 	f.releaseTables()
 	f.snapshot.Close()

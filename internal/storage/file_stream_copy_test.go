@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -180,16 +181,29 @@ func TestStoreOfMostlyGarbageIsRewritten(t *testing.T) {
 	require.Equal(t, listRows(t, store), listRows(t, received))
 }
 
-func TestStreamsBeyondTheMemoryLimitRewriteRows(t *testing.T) {
+func TestConcurrentStreamsCopyTablesWithoutHoldingThem(t *testing.T) {
 	n := newThreadedNode(t, storage.Options{MemoryBytes: 6 << 20, TableBytes: 4 << 20})
 	store := n.createStore()
 	flushEffects(t, store, makeRows(1), 1)
-	for range 2 {
-		for index, stream := range []*storage.FileStream{n.openStream(store), n.openStream(store)} {
-			_, copiedBytes := n.receiveStore(stream)
-			require.Equal(t, index == 0, copiedBytes > 0)
+	getHeapBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	startBytes := getHeapBytes()
+	for range 4 {
+		stream := n.openStream(store)
+		defer stream.Close()
+		for isLast, err := false, error(nil); !isLast; {
+			_, isLast, err = stream.PrepareFiles()
+			require.NoError(t, err)
 		}
 	}
+	require.Less(t, getHeapBytes()-startBytes, store.FileBytes())
+	_, copiedBytes := n.receiveStore(n.openStream(store))
+	require.Positive(t, copiedBytes)
 }
 
 func TestStreamOfABadTableFailsOrHoldsEveryRow(t *testing.T) {

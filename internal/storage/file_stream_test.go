@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -25,11 +26,16 @@ func writeStreamFiles(fs vfs.FS, stream *storage.FileStream, directory string) (
 	err = fs.MkdirAll(directory, 0o700)
 	for isLast := false; !isLast && err == nil; {
 		var files []storage.StreamedFile
-		files, isLast, err = stream.WriteStep()
+		files, isLast, err = stream.PrepareFiles()
 		for _, file := range files {
-			err = errors.Join(err, diskio.WriteFile(fs, path.Join(directory, file.Name), file.Data, vfs.WriteCategoryUnspecified))
+			data := make([]byte, file.ByteCount)
+			for part := range slices.Chunk(data, 10_000) {
+				if err := stream.ReadContent(part); err != nil {
+					return nil, err
+				}
+			}
+			err = errors.Join(err, diskio.WriteFile(fs, path.Join(directory, file.Name), data, vfs.WriteCategoryUnspecified))
 			names = append(names, file.Name)
-			stream.Recycle(file.Data)
 		}
 	}
 	return names, err
@@ -126,10 +132,10 @@ func TestFileStreamMatchesItsEstimateAfterContentionEnds(t *testing.T) {
 			streamedBytes := 0
 			for isLast := false; !isLast; {
 				var files []storage.StreamedFile
-				files, isLast, err = stream.WriteStep()
+				files, isLast, err = stream.PrepareFiles()
 				require.NoError(t, err)
 				for _, file := range files {
-					streamedBytes += len(file.Data)
+					streamedBytes += file.ByteCount
 				}
 			}
 			require.InEpsilon(t, store.EstimateLiveBytes(), streamedBytes, 1.0/8)

@@ -47,8 +47,8 @@ func newRowRewriter(snapshot *Snapshot, targetBytes int, isFlush bool) (_ *rowRe
 	return w, err
 }
 
-// writeStep returns a file with a name if the step completed one.
-func (w *rowRewriter) writeStep(buffers *streamBuffers) (file StreamedFile, isLast bool, err error) {
+// writeStep returns a name if the step completed a file.
+func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fileContent, isLast bool, err error) {
 	stepBytes := 0
 	var writeErr error
 	isLast = true
@@ -68,18 +68,19 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (file StreamedFile, isLa
 		return writeErr == nil
 	})
 	if err = errors.Join(err, writeErr); err != nil {
-		return file, false, err
+		return "", nil, false, err
 	}
 	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || len(w.content.Data) >= w.targetBytes) {
 		err = w.table.Close()
-		file = StreamedFile{fmt.Sprint(unflushedPrefix, w.tableCount), w.content.Data}
-		if len(file.Data) < cap(file.Data)/2 { // Many small tables may be in flight.
-			file.Data = bytes.Clone(file.Data)
+		data := w.content.Data
+		if len(data) < cap(data)/2 { // Many small tables may be unread.
+			data = bytes.Clone(data)
 			buffers.put(w.content.Data)
 		}
+		name, content = fmt.Sprint(unflushedPrefix, w.tableCount), buffers.newContent(data)
 		w.table, w.content, w.tableCount = nil, nil, w.tableCount+1
 	}
-	return file, isLast, err
+	return name, content, isLast, err
 }
 
 func (w *rowRewriter) startTable(firstKey, buffer []byte) {

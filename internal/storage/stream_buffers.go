@@ -1,16 +1,15 @@
 package storage
 
 import (
+	"bytes"
 	"slices"
-	"sync"
 )
 
 const maxIdleStreamBufferCount = 4
 
 // streamBuffers recycles the memory of a FileStream's files. Fresh memory costs more CPU
-// than the copy into it, in page faults and collections. It is safe for concurrent use.
+// than the copy into it, in page faults and collections.
 type streamBuffers struct {
-	mu   sync.Mutex
 	idle [][]byte // oldest first
 }
 
@@ -24,8 +23,6 @@ func (b *streamBuffers) take(byteCount int) []byte {
 }
 
 func (b *streamBuffers) takeIdle(byteCount int) (buffer []byte) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	if index := slices.IndexFunc(b.idle, func(idle []byte) bool { return byteCount <= cap(idle) && cap(idle) <= 4*byteCount }); index >= 0 {
 		buffer = b.idle[index]
 		b.idle = slices.Delete(b.idle, index, index+1)
@@ -33,8 +30,22 @@ func (b *streamBuffers) takeIdle(byteCount int) (buffer []byte) {
 	return buffer
 }
 
+// memoryContent is a file whose memory is recycled when it is closed.
+type memoryContent struct {
+	*bytes.Reader
+	data    []byte
+	buffers *streamBuffers
+}
+
+func (b *streamBuffers) newContent(data []byte) *memoryContent {
+	return &memoryContent{bytes.NewReader(data), data, b}
+}
+
+func (c *memoryContent) Close() error {
+	c.buffers.put(c.data)
+	return nil
+}
+
 func (b *streamBuffers) put(buffer []byte) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	b.idle = append(slices.Delete(b.idle, 0, max(len(b.idle)+1-maxIdleStreamBufferCount, 0)), buffer)
 }

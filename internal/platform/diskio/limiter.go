@@ -168,6 +168,19 @@ func (l *limiter) getPieceBytes() int {
 	return maxPieceBytes
 }
 
+// getReadAheadBytes returns the size of a background read behind which no other is queued. While the disk has never
+// delayed a request, it is large: each read leaves the disk idle, and on a saturated core also costs its task a turn.
+func (l *limiter) getReadAheadBytes() int {
+	const pacedPieceCount, unpacedPieceCount = 2, 8
+	pieceBytes := l.getPieceBytes()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bandwidth.rate > 0 {
+		return pacedPieceCount * pieceBytes
+	}
+	return unpacedPieceCount * pieceBytes
+}
+
 // admitPiece waits until byteCount may be transferred in the background. The piece
 // queues turnCount times, and each turn pays for an equal part of it.
 func (l *limiter) admitPiece(byteCount, turnCount int) {

@@ -30,8 +30,7 @@ func (f *sequentialReader) readAligned(buffer []byte, offset int64) (count int, 
 	}
 	buffer = buffer[:min(int64(len(buffer)), max(info.Size()-offset, 0)&^(directAlignment-1))]
 	for count < len(buffer) && err == nil {
-		// No read is queued behind this one, so one piece would leave the disk idle too often.
-		part, start := buffer[count:min(count+2*f.limiter.getPieceBytes(), len(buffer))], offset+int64(count)
+		part, start := buffer[count:min(count+f.limiter.getReadAheadBytes(), len(buffer))], offset+int64(count)
 		if !f.hasMissed {
 			if isCached, _ := readCached(f.File, part, start); isCached { // The next read repeats an error.
 				count += len(part)

@@ -2820,7 +2820,13 @@ type SnapshotMessage struct {
 	// Set with accept if the receiver has the space for the offer's table_bytes.
 	AcceptsTables bool `protobuf:"varint,90,opt,name=accepts_tables,json=acceptsTables,proto3" json:"accepts_tables,omitempty"`
 	// Set with offer.
-	Pace          SnapshotPace `protobuf:"varint,91,opt,name=pace,proto3,enum=splitkv.peer.v1.SnapshotPace" json:"pace,omitempty"`
+	Pace SnapshotPace `protobuf:"varint,91,opt,name=pace,proto3,enum=splitkv.peer.v1.SnapshotPace" json:"pace,omitempty"`
+	// Set with offer by every release after 7502f6a: the sender reads the next two fields.
+	AcceptsPullCount bool `protobuf:"varint,92,opt,name=accepts_pull_count,json=acceptsPullCount,proto3" json:"accepts_pull_count,omitempty"`
+	// Set with pull: the number of chunks requested from its index on.
+	PullCount uint64 `protobuf:"varint,93,opt,name=pull_count,json=pullCount,proto3" json:"pull_count,omitempty"`
+	// Set with pull: the receiver needs no chunk below this index.
+	WrittenCount  uint64 `protobuf:"varint,94,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2916,6 +2922,27 @@ func (x *SnapshotMessage) GetPace() SnapshotPace {
 		return x.Pace
 	}
 	return SnapshotPace_SNAPSHOT_PACE_UNSPECIFIED
+}
+
+func (x *SnapshotMessage) GetAcceptsPullCount() bool {
+	if x != nil {
+		return x.AcceptsPullCount
+	}
+	return false
+}
+
+func (x *SnapshotMessage) GetPullCount() uint64 {
+	if x != nil {
+		return x.PullCount
+	}
+	return 0
+}
+
+func (x *SnapshotMessage) GetWrittenCount() uint64 {
+	if x != nil {
+		return x.WrittenCount
+	}
+	return 0
 }
 
 type SnapshotOffer struct {
@@ -3713,7 +3740,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\x9b\x03\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\x8d\x04\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -3724,7 +3751,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06accept\x18\x06 \x01(\bR\x06accept\x12%\n" +
 	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\x12%\n" +
 	"\x0eaccepts_tables\x18Z \x01(\bR\racceptsTables\x121\n" +
-	"\x04pace\x18[ \x01(\x0e2\x1d.splitkv.peer.v1.SnapshotPaceR\x04pace\"\x9e\x03\n" +
+	"\x04pace\x18[ \x01(\x0e2\x1d.splitkv.peer.v1.SnapshotPaceR\x04pace\x12,\n" +
+	"\x12accepts_pull_count\x18\\ \x01(\bR\x10acceptsPullCount\x12\x1d\n" +
+	"\n" +
+	"pull_count\x18] \x01(\x04R\tpullCount\x12#\n" +
+	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

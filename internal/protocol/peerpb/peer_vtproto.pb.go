@@ -878,6 +878,9 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.AcceptsRounds = m.AcceptsRounds
 	r.AcceptsTables = m.AcceptsTables
 	r.Pace = m.Pace
+	r.AcceptsPullCount = m.AcceptsPullCount
+	r.PullCount = m.PullCount
+	r.WrittenCount = m.WrittenCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2408,6 +2411,15 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 		return false
 	}
 	if this.Pace != that.Pace {
+		return false
+	}
+	if this.AcceptsPullCount != that.AcceptsPullCount {
+		return false
+	}
+	if this.PullCount != that.PullCount {
+		return false
+	}
+	if this.WrittenCount != that.WrittenCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5240,6 +5252,32 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WrittenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.PullCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PullCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AcceptsPullCount {
+		i--
+		if m.AcceptsPullCount {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Pace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
 		i--
@@ -6881,6 +6919,15 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	}
 	if m.Pace != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pace))
+	}
+	if m.AcceptsPullCount {
+		n += 3
+	}
+	if m.PullCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PullCount))
+	}
+	if m.WrittenCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13177,6 +13224,64 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pace |= SnapshotPace(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPullCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPullCount = bool(v != 0)
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PullCount", wireType)
+			}
+			m.PullCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PullCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenCount", wireType)
+			}
+			m.WrittenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20457,6 +20562,64 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pace |= SnapshotPace(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPullCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPullCount = bool(v != 0)
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PullCount", wireType)
+			}
+			m.PullCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PullCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenCount", wireType)
+			}
+			m.WrittenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -92,9 +92,18 @@ func (c *Conn) Send(message Message) error {
 // new buffer. It returns io.EOF if the other end closed between frames. After a
 // temporary error, the next call continues the same frame.
 func (c *Conn) Receive(message Message) error {
+	payload, err := c.ReceivePayload(func(size int) []byte { return make([]byte, size) })
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVTUnsafe(payload)
+}
+
+// ReceivePayload is Receive without the decoding, into memory from allocate.
+func (c *Conn) ReceivePayload(allocate func(size int) []byte) ([]byte, error) {
 	if c.payload == nil {
-		if err := c.receiveHeader(); err != nil {
-			return err
+		if err := c.receiveHeader(allocate); err != nil {
+			return nil, err
 		}
 	}
 	c.frameBytes.Store(int64(cap(c.payload)))
@@ -103,15 +112,15 @@ func (c *Conn) Receive(message Message) error {
 		if c.payload = c.payload[:len(c.payload)+count]; len(c.payload) == cap(c.payload) {
 			c.partialFrameBytes.Store(0)
 		} else if c.partialFrameBytes.Store(int64(len(c.payload))); err != nil {
-			return newTruncationError(err)
+			return nil, newTruncationError(err)
 		}
 	}
 	payload := c.payload
 	c.payload = nil
 	if crc32.Checksum(payload, castagnoli) != c.checksum {
-		return errors.New("frame checksum mismatch")
+		return nil, errors.New("frame checksum mismatch")
 	}
-	return message.UnmarshalVTUnsafe(payload)
+	return payload, nil
 }
 
 // GetPartialFrameBytes returns how much of an incomplete frame has arrived, and its size. Any goroutine may call it.
@@ -119,7 +128,7 @@ func (c *Conn) GetPartialFrameBytes() (receivedBytes, frameBytes int) {
 	return int(c.partialFrameBytes.Load()), int(c.frameBytes.Load())
 }
 
-func (c *Conn) receiveHeader() error {
+func (c *Conn) receiveHeader(allocate func(size int) []byte) error {
 	header, err := c.reader.Peek(frameHeaderBytes)
 	if err != nil && len(header) == 0 {
 		return err
@@ -135,7 +144,7 @@ func (c *Conn) receiveHeader() error {
 			return err
 		}
 	}
-	c.payload, c.checksum = make([]byte, 0, size), binary.LittleEndian.Uint32(header[4:])
+	c.payload, c.checksum = allocate(int(size))[:0:size], binary.LittleEndian.Uint32(header[4:])
 	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
 	return nil
 }

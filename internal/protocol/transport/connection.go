@@ -67,9 +67,10 @@ func (c *connection) receive() {
 	t.connections.Store(c, nil)
 	defer t.connections.Delete(c)
 	defer context.AfterFunc(t.ctx, func() { c.close(t.ctx.Err()) })()
+	reader := frameReader{conn: c.conn}
 	for {
 		var batch peerpb.MessageBatch
-		if err := c.conn.Receive(&batch); err != nil {
+		if err := reader.readBatch(&batch); err != nil {
 			c.close(err)
 			return
 		}

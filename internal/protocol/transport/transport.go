@@ -31,6 +31,7 @@ import (
 // Handler consumes what the transport receives. Its methods must not block.
 type Handler interface {
 	// Receive takes ownership of messages, whose byte fields alias one buffer.
+	// It must not retain a message with a snapshot chunk.
 	Receive(from ids.NodeID, messages []*peerpb.Message)
 	// NotifyPeerConnected precedes the messages of each connection, in both directions.
 	NotifyPeerConnected(peer ids.NodeID, isControlLane bool)

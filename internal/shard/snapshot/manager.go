@@ -8,8 +8,8 @@
 //	offer with more  ------->    (the next round, pulled in the same way)
 //	                 <-------    end, once the store is installed or refused
 //
-// The sender builds the files in memory, just ahead of the pulls, and offers them
-// in rounds. So it writes nothing, and waits for no overloaded disk.
+// The sender offers the files in rounds, and reads them just ahead of the pulls.
+// It writes nothing, and so waits for no overloaded disk.
 //
 // Any message may be lost, repeated or reordered: the sender repeats its offer,
 // the receiver repeats its pulls, and either gives up after a silence. A failed
@@ -36,8 +36,11 @@ import (
 )
 
 const (
-	chunkBytes   = 256 << 10
-	windowChunks = 16
+	chunkBytes = 256 << 10
+	// A transfer's window is what it has written in one repeatInterval, so a sender that rarely gets its
+	// core sends much in each turn. A node's transfers share maxWindowChunks, which fit the sender's queue.
+	minWindowChunks = 16
+	maxWindowChunks = 96
 	// repeatInterval is the period of repeated offers and pulls.
 	repeatInterval = 250 * time.Millisecond
 	// maxSilentIntervals without a message from the other end fail a transfer.
@@ -99,8 +102,8 @@ func NewManager(options Options) *Manager {
 // Stream is the store that one transfer sends; see storage.FileStream.
 type Stream interface {
 	GetIndex() ids.Index
-	WriteStep() (files []storage.StreamedFile, isLast bool, err error)
-	Recycle(data []byte)
+	PrepareFiles() (files []storage.StreamedFile, isLast bool, err error)
+	ReadContent(buffer []byte) error
 	Close()
 }
 
@@ -123,7 +126,7 @@ func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source
 	return t
 }
 
-// Receive handles a message from another node.
+// Receive handles a message from another node. It does not retain one with a chunk.
 func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 	m.mu.Lock()
 	t := m.transfers[message.TransferId]
@@ -143,6 +146,9 @@ func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 
 	switch {
 	case t != nil:
+		if message.Chunk != nil {
+			message = &peerpb.SnapshotMessage{Chunk: cloneChunk(message.Chunk)}
+		}
 		t.post(func() { t.receive(message) })
 	case message.End != nil:
 	case end != nil:

@@ -18,13 +18,15 @@ import (
 const (
 	// syncBytes spreads a file's write-back, which would otherwise delay the log's syncs.
 	syncBytes = 512 << 10
+	// burstDuration of the rate may be pulled at once. It also absorbs timer latency.
+	burstDuration = 10 * time.Millisecond
 	// maxUnverifiedCount bounds the open files, and keeps them in the page cache until they are verified.
-	maxUnverifiedCount = windowChunks
+	maxUnverifiedCount = 16
 )
 
 type receiver struct {
 	*Transfer
-	isAccepted, acceptsTables, isInstalled bool
+	isAccepted, acceptsTables, isInstalled, senderAcceptsPullCount bool
 
 	// Chunks below nextWrite are written, and those below nextPull requested.
 	nextWrite, nextPull uint64
@@ -41,6 +43,8 @@ type receiver struct {
 	senderPace   peerpb.SnapshotPace
 	// intervalBytes were pulled since the last tick.
 	intervalBytes uint64
+	// intervalStart is nextWrite at the last tick, and lastIntervalChunks were written in the interval before.
+	intervalStart, lastIntervalChunks uint64
 	// unsynced holds the files that are written, and whose verification has not begun.
 	unsynced []vfs.File
 	// verifiedCount is the number of files that were written, synced and then verified.
@@ -65,7 +69,7 @@ func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
 
 func (r *receiver) repeat() {
 	r.pacer.update(r.senderPace, r.manager.delays.getPace(), float64(r.intervalBytes)/repeatInterval.Seconds())
-	r.intervalBytes = 0
+	r.intervalBytes, r.intervalStart, r.lastIntervalChunks = 0, r.nextWrite, r.nextWrite-r.intervalStart
 	if r.isAccepted {
 		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true, AcceptsTables: r.acceptsTables})
 	}
@@ -90,7 +94,11 @@ func (r *receiver) listMissingChunks(end uint64) (missing []uint64) {
 
 func (r *receiver) repeatPull(index uint64, isProbe bool) {
 	r.isProbe[index] = isProbe
-	r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: index}})
+	r.sendPull(index, 1)
+}
+
+func (r *receiver) sendPull(index, count uint64) {
+	r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: index}, PullCount: count, WrittenCount: r.nextWrite})
 }
 
 // recordArrival takes the index of a chunk that was pulled, and may be a duplicate.
@@ -108,7 +116,7 @@ func (r *receiver) recordArrival(index uint64) {
 
 func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 	if message.Offer != nil {
-		r.senderPace = message.Pace
+		r.senderPace, r.senderAcceptsPullCount = message.Pace, message.AcceptsPullCount
 	}
 	switch chunk := message.Chunk; {
 	case message.Offer != nil && !r.isAccepted:
@@ -162,21 +170,36 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 	return r.writeChunks()
 }
 
+// getWindow returns how many chunks may be outstanding, and how many one pull requests.
+func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
+	const pullsPerWindow = 4
+	if !r.senderAcceptsPullCount {
+		return minWindowChunks, 1
+	}
+	recentChunks := max(r.lastIntervalChunks, r.nextWrite-r.intervalStart)
+	windowChunks = max(min(recentChunks, maxWindowChunks/uint64(r.manager.GetIncomingCount())), minWindowChunks)
+	burstChunks := uint64(float64(r.pacer.getRate(r.BytesPerSecond))*burstDuration.Seconds()) / chunkBytes
+	return windowChunks, max(min(windowChunks/pullsPerWindow, burstChunks, batchChunks), 1)
+}
+
 func (r *receiver) pull() {
 	now := r.Runtime.Elapsed()
-	end := min(r.nextWrite+windowChunks, r.firstChunks[min(r.verifiedCount+maxUnverifiedCount, len(r.offer.Files))])
-	for r.nextPull < end && !r.isTimerSet {
+	windowChunks, pullChunks := r.getWindow()
+	end := r.firstChunks[min(r.verifiedCount+maxUnverifiedCount, len(r.offer.Files))]
+	for r.nextPull < end && r.nextPull+pullChunks <= r.nextWrite+windowChunks && !r.isTimerSet {
 		if now < r.nextPullTime {
 			r.isTimerSet = true
 			r.Runtime.After(r.nextPullTime-now, func() { r.post(func() { r.isTimerSet = false; r.pull() }) })
 			return
 		}
-		_, _, size := r.locateChunk(r.nextPull)
-		const burst = 5 * time.Millisecond // absorbs timer latency
-		r.nextPullTime = max(r.nextPullTime, now-burst) + time.Duration(size)*time.Second/time.Duration(r.pacer.getRate(r.BytesPerSecond))
-		r.intervalBytes += size
-		r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: r.nextPull}})
-		r.nextPull++
+		count := min(pullChunks, end-r.nextPull)
+		r.sendPull(r.nextPull, count)
+		for range count {
+			_, _, size := r.locateChunk(r.nextPull)
+			r.nextPullTime = max(r.nextPullTime, now-burstDuration) + time.Duration(size)*time.Second/time.Duration(r.pacer.getRate(r.BytesPerSecond))
+			r.intervalBytes += size
+			r.nextPull++
+		}
 	}
 }
 
@@ -186,6 +209,7 @@ func (r *receiver) writeChunks() error {
 		if err := r.writeChunk(chunk); err != nil {
 			return err
 		}
+		releaseChunk(chunk)
 		r.nextWrite++
 	}
 	r.pull()

@@ -124,6 +124,6 @@ func TestSlowLinkCarriesEachChunkAboutOnce(t *testing.T) {
 
 func TestLostWindowIsPulledAgainAtOnce(t *testing.T) {
 	f := newFixture(t, 1)
-	f.sendOverSlowLink(func(sentCount int) (time.Duration, bool) { return time.Millisecond, sentCount <= windowChunks })
+	f.sendOverSlowLink(func(sentCount int) (time.Duration, bool) { return time.Millisecond, sentCount <= minWindowChunks })
 	require.Less(t, f.Elapsed(), 3*time.Second)
 }

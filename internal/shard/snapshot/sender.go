@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"hash/crc32"
 	"time"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -15,22 +14,18 @@ type sender struct {
 	startTime  time.Duration
 
 	isAccepted bool
-	// stream is nil before it has opened, and after its last file.
+	// stream is nil before it has opened, and once all of it has been read.
 	stream Stream
-	// contents has an element for each of offer.Files, which is nil once the receiver has written it.
-	contents      [][]byte
-	releasedCount int
-	// roundStart is the index of the last round's first chunk.
-	roundStart uint64
-	// pulledCount is one more than the highest chunk index that was pulled.
-	pulledCount uint64
-	// repeatedCount is the same for the chunks that were sent twice. The network may still hold such a chunk's memory.
-	repeatedCount uint64
+	// The receiver has written the chunks below writtenCount, and requested those below pulledCount.
+	// Those below readCount have been read from the stream, and those below sentCount sent.
+	writtenCount, sentCount, readCount, pulledCount uint64
+	// batches holds the chunks from writtenCount, or earlier, up to readCount.
+	batches []*chunkBatch
 }
 
 // repeat also tells a receiver that is paced or installing that the sender is alive.
 func (s *sender) repeat() {
-	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: s.manager.delays.getPace()})
+	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: s.manager.delays.getPace(), AcceptsPullCount: true})
 }
 
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
@@ -38,18 +33,27 @@ func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	case message.Accept && !s.isAccepted:
 		s.isAccepted = true
 		s.startStream(message.AcceptsTables)
-	case pull != nil && pull.Index < s.getChunkCount() && pull.Index >= s.firstChunks[s.releasedCount]:
-		s.sendChunk(pull.Index)
-		// The receiver pulls no further than windowChunks beyond what it has written.
-		for ; s.firstChunks[s.releasedCount+1]+windowChunks <= s.pulledCount; s.releasedCount++ {
-			if s.stream != nil && s.firstChunks[s.releasedCount] >= s.repeatedCount {
-				s.stream.Recycle(s.contents[s.releasedCount])
-			}
-			s.contents[s.releasedCount] = nil
+	case pull != nil && pull.Index < s.getChunkCount():
+		end, writtenCount := pull.Index+min(message.PullCount, s.getChunkCount()-pull.Index), message.WrittenCount
+		if message.PullCount == 0 { // 7502f6a has a fixed window.
+			end, writtenCount = pull.Index+1, max(pull.Index+1, minWindowChunks)-minWindowChunks
 		}
+		s.releaseChunks(min(writtenCount, s.sentCount))
+		for index := max(pull.Index, s.writtenCount); index < min(end, s.sentCount); index++ {
+			s.sendChunk(index)
+		}
+		s.pulledCount = max(s.pulledCount, end)
 		s.continueStream()
 	}
 	return nil
+}
+
+func (s *sender) releaseChunks(writtenCount uint64) {
+	s.writtenCount = max(s.writtenCount, writtenCount)
+	for len(s.batches) > 0 && s.batches[0].getEndIndex() <= s.writtenCount {
+		s.batches[0].release()
+		s.batches[0], s.batches = nil, s.batches[1:]
+	}
 }
 
 func (s *sender) startStream(mayCopyTables bool) {
@@ -70,57 +74,76 @@ func (s *sender) startStream(mayCopyTables bool) {
 	})
 }
 
-// continueStream keeps about one round and one window ready beyond the pulls.
+// continueStream serves the pulls. It then keeps the largest window offered, and one batch read beyond the pulls.
 func (s *sender) continueStream() {
-	if s.stream == nil || s.isBusy || s.isFinished || s.roundStart >= s.pulledCount+windowChunks {
+	for ; s.sentCount < min(s.pulledCount, s.readCount); s.sentCount++ {
+		s.byteCount.Add(uint64(s.sendChunk(s.sentCount)))
+	}
+	if s.stream == nil || s.isBusy || s.isFinished {
 		return
 	}
-	var files []storage.StreamedFile
-	var isLast bool
+	hasMoreFiles := s.offer.Round == 0 || s.offer.IsProvisional
+	switch chunkCount := s.getChunkCount(); {
+	case hasMoreFiles && s.readCount >= s.pulledCount && chunkCount < s.writtenCount+maxWindowChunks+batchChunks:
+		s.prepareRound()
+	case s.readCount < min(s.pulledCount+batchChunks, chunkCount):
+		s.readBatch()
+	case !hasMoreFiles && s.readCount == chunkCount:
+		s.closeStream()
+	}
+}
+
+// runStreamSteps calls step on the node's stepQueue until it is done, and then finish on the transfer's queue.
+func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish func()) {
 	s.runStep(func(done func(error)) {
 		s.manager.steps.submit(job{s.startTime, func() (hasMore bool) {
-			var err error
-			files, isLast, err = s.stream.WriteStep()
-			if hasMore = len(files) == 0 && err == nil; !hasMore {
+			isDone, err := step()
+			if hasMore = !isDone && err == nil; !hasMore {
 				done(err)
 			}
 			return hasMore
 		}})
 	}, func() error {
-		s.offerFiles(files, isLast)
+		finish()
 		s.continueStream()
 		return nil
 	})
 }
 
-func (s *sender) offerFiles(files []storage.StreamedFile, isLast bool) {
-	offer := s.offer.CloneVT()
-	offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, !isLast
-	s.roundStart = s.getChunkCount()
-	for _, file := range files {
-		offer.Files = append(offer.Files, &peerpb.SnapshotFile{Name: file.Name, Size: uint64(len(file.Data))})
-		s.contents = append(s.contents, file.Data)
-	}
-	if isLast {
-		s.closeStream()
-	}
-	s.setFiles(offer)
-	s.repeat()
+func (s *sender) prepareRound() {
+	var files []storage.StreamedFile
+	var isLast bool
+	s.runStreamSteps(func() (isDone bool, err error) {
+		files, isLast, err = s.stream.PrepareFiles()
+		return len(files) > 0, err
+	}, func() {
+		offer := s.offer.CloneVT()
+		offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, !isLast
+		for _, file := range files {
+			offer.Files = append(offer.Files, &peerpb.SnapshotFile{Name: file.Name, Size: uint64(file.ByteCount)})
+		}
+		s.setFiles(offer)
+		s.repeat()
+	})
 }
 
-func (s *sender) sendChunk(index uint64) {
-	if index < s.pulledCount {
-		s.repeatedCount = max(s.repeatedCount, index+1)
-	}
-	for ; s.pulledCount <= index; s.pulledCount++ {
-		_, _, size := s.locateChunk(s.pulledCount)
-		s.byteCount.Add(size)
-	}
-	position, offset, size := s.locateChunk(index)
-	data := s.contents[position][offset:][:size]
-	s.send(&peerpb.SnapshotMessage{
-		Chunk: &peerpb.SnapshotChunk{Index: index, Data: data, Checksum: crc32.Checksum(data, checksumTable)},
+func (s *sender) readBatch() {
+	batch := s.planBatch(s.readCount)
+	s.runStreamSteps(func() (bool, error) { return true, batch.readChunks(s.stream) }, func() {
+		s.batches, s.readCount = append(s.batches, batch), batch.getEndIndex()
 	})
+}
+
+func (s *sender) sendChunk(index uint64) (byteCount int) {
+	position := 0
+	for s.batches[position].getEndIndex() <= index {
+		position++
+	}
+	batch := s.batches[position]
+	batch.isRepeated = batch.isRepeated || index < s.sentCount
+	chunk := batch.chunks[index-batch.firstIndex]
+	s.send(&peerpb.SnapshotMessage{Chunk: chunk})
+	return len(chunk.Data)
 }
 
 func (s *sender) closeStream() {
@@ -132,5 +155,9 @@ func (s *sender) closeStream() {
 
 func (s *sender) cleanUp(result error) {
 	s.closeStream()
+	if result == nil {
+		s.releaseChunks(s.sentCount)
+	}
+	s.batches = nil
 	s.done(result)
 }

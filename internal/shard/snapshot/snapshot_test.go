@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -32,7 +34,7 @@ const (
 // files has the sizes at which chunk numbering can go wrong, and exceeds the window.
 var files = func() map[string][]byte {
 	random, contents := rand.NewChaCha8([32]byte{}), map[string][]byte{}
-	for name, size := range map[string]int{"a": 0, "b.sst": 1, "c.sst": chunkBytes, "d.sst": 0, "e.sst": windowChunks*chunkBytes + 1} {
+	for name, size := range map[string]int{"a": 0, "b.sst": 1, "c.sst": chunkBytes, "d.sst": 0, "e.sst": minWindowChunks*chunkBytes + 1} {
 		contents[name] = make([]byte, size)
 		_, _ = random.Read(contents[name]) // cannot fail
 	}
@@ -48,10 +50,10 @@ type fixture struct {
 	intercept func(*peerpb.SnapshotMessage) (copyCount int)
 	maxDelay  time.Duration
 
-	streamErr, installErr    error
-	openedCount, closedCount int
-	installedNames           []string
-	results                  []error
+	streamErr, readErr, installErr error
+	openedCount, closedCount       int
+	installedNames                 []string
+	results                        []error
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
@@ -95,15 +97,21 @@ type fakeStream struct {
 	*fixture
 	names     []string
 	stepCount int
+	unread    bytes.Buffer
 }
 
 func (*fakeStream) GetIndex() ids.Index { return streamIndex }
-func (*fakeStream) Recycle([]byte)      {}
 func (s *fakeStream) Close()            { s.closedCount++ }
 
-func (s *fakeStream) WriteStep() (completed []storage.StreamedFile, isLast bool, err error) {
+func (s *fakeStream) ReadContent(buffer []byte) error {
+	_, err := io.ReadFull(&s.unread, buffer)
+	return errors.Join(err, s.readErr)
+}
+
+func (s *fakeStream) PrepareFiles() (completed []storage.StreamedFile, isLast bool, err error) {
 	if s.stepCount++; s.stepCount%2 == 0 {
-		completed, s.names = []storage.StreamedFile{{Name: s.names[0], Data: files[s.names[0]]}}, s.names[1:]
+		s.unread.Write(files[s.names[0]])
+		completed, s.names = []storage.StreamedFile{{Name: s.names[0], ByteCount: len(files[s.names[0]])}}, s.names[1:]
 	}
 	return completed, len(s.names) == 0, s.streamErr
 }
@@ -161,7 +169,7 @@ func TestTransferSurvivesLossDuplicationAndReordering(t *testing.T) {
 	}
 }
 
-func TestSenderHoldsFewFilesInMemory(t *testing.T) {
+func TestSenderHoldsFewChunksInMemory(t *testing.T) {
 	f := newFixture(t, 1)
 	f.receiver.options.BytesPerSecond = 8 << 20
 	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 12)}
@@ -169,7 +177,7 @@ func TestSenderHoldsFewFilesInMemory(t *testing.T) {
 		func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
 	require.True(t, f.RunUntil(func() bool {
 		s := transfer.end.(*sender)
-		require.LessOrEqual(t, len(s.contents)-s.releasedCount, 4)
+		require.LessOrEqual(t, len(s.batches), 4)
 		return len(f.results) > 0
 	}, time.Minute))
 	require.Equal(t, []error{nil}, f.results)
@@ -181,9 +189,9 @@ func TestSlowTransferIsPacedAndDoesNotTimeOut(t *testing.T) {
 	transfer := f.send()
 	require.True(t, f.RunUntil(func() bool { return len(f.results) > 0 }, time.Minute))
 	require.Equal(t, []error{nil}, f.results)
-	require.Greater(t, f.Elapsed(), 2*(windowChunks+1)*time.Second)
+	require.Greater(t, f.Elapsed(), 2*(minWindowChunks+1)*time.Second)
 	byteCount, totalBytes := transfer.GetProgress()
-	require.EqualValues(t, (windowChunks+1)*chunkBytes+2, totalBytes)
+	require.EqualValues(t, (minWindowChunks+1)*chunkBytes+2, totalBytes)
 	require.Equal(t, totalBytes, byteCount)
 	f.finish()
 }
@@ -252,6 +260,7 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 			damageFile(func(disk *sim.Disk, file string) error { return disk.CorruptByte(file, 100) }), "c.sst has 262144 bytes with checksum",
 		},
 		"stream fails":  {func(f *fixture) { f.streamErr = injected }, injected.Error()},
+		"read fails":    {func(f *fixture) { f.readErr = injected }, injected.Error()},
 		"install fails": {func(f *fixture) { f.installErr = injected }, injected.Error()},
 		"full disk": {func(f *fixture) {
 			f.receiver.options.FS.(*sim.Disk).SetFreeBytes(3 * chunkBytes)

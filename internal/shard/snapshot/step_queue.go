@@ -26,7 +26,7 @@ type stepQueue struct {
 	isRunning bool
 }
 
-// job builds one file of the stream that was offered at startTime.
+// job prepares or reads a part of the stream that was offered at startTime.
 type job struct {
 	startTime time.Duration
 	runStep   func() (hasMore bool)

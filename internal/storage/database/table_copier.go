@@ -1,6 +1,8 @@
 package database
 
 import (
+	"fmt"
+	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
-// TableCopier copies the tables that a DB had at one instant into memory, one at a time,
+// TableCopier copies the tables that a DB had at one instant, one at a time,
 // as the files of another database. It decodes no row, and writes nothing to disk.
 // Of a table that a link cut shares, it copies only the blocks within the store's range.
 //
@@ -77,9 +79,9 @@ func dropStateTables(tables []leveledTable, keepsNewest bool) []leveledTable {
 // GetRemainingCount returns how often CopyNext must still be called.
 func (c *TableCopier) GetRemainingCount() int { return len(c.remaining) }
 
-// CopyNext returns the name and the verified content of a file, or no name for a table that has no row in the
-// store's range. getBuffer returns memory with about the given capacity, or more. CopyNext blocks on I/O.
-func (c *TableCopier) CopyNext(getBuffer func(byteCount int) []byte) (name string, data []byte, err error) {
+// CopyNext returns the name and the content of a file, or no name for a table that has no row in the
+// store's range. It blocks on I/O. The content must be closed before the TableCopier.
+func (c *TableCopier) CopyNext() (name string, content *TableContent, err error) {
 	d, table := c.db, c.remaining[0]
 	c.remaining = c.remaining[1:]
 	path := d.FS.PathJoin(d.directory, table.BackingSSTNum.String()+".sst")
@@ -87,22 +89,48 @@ func (c *TableCopier) CopyNext(getBuffer func(byteCount int) []byte) (name strin
 	if !table.Largest.IsExclusiveSentinel() {
 		span.End = keys.Successor(span.End)
 	}
-	readTable := func(buffer []byte) ([]byte, error) {
-		if table.Virtual {
-			return d.Tables.CopySpan(d.FS, path, span, buffer)
-		}
-		return tablefile.ReadVerified(d.FS, path, int(table.Size), span, buffer)
+	content = &TableContent{db: d, path: path, span: span, table: table}
+	if content.Copy, err = content.prepareCopy(); err != nil || content.Copy == nil {
+		return "", nil, content.diagnoseError(err)
 	}
-	if data, err = readTable(getBuffer(int(table.Size))); err != nil && !health.IsCorruption(err) {
-		d.Diagnose(err, func() error {
-			_, err := readTable(nil)
-			return d.ignoreObsoleteTable(path, err)
+	return c.manifest.addTable(table, uint64(content.Len())), content, nil
+}
+
+// TableContent is a tablefile.Copy whose read errors start a diagnosis of its store.
+type TableContent struct {
+	*tablefile.Copy
+	db    *DB
+	path  string
+	span  keys.Span
+	table leveledTable
+}
+
+func (t *TableContent) prepareCopy() (*tablefile.Copy, error) {
+	content, err := t.db.Tables.PrepareCopy(t.db.FS, t.path, t.span, t.table.Virtual)
+	if err == nil && !t.table.Virtual && uint64(content.Len()) != t.table.Size {
+		return nil, health.NewTableError(t.path, fmt.Errorf("the file has %d bytes; expected %d", content.Len(), t.table.Size))
+	}
+	return content, err
+}
+
+// Read implements io.Reader. It must not be called at the end of the content.
+func (t *TableContent) Read(buffer []byte) (int, error) {
+	count, err := t.Copy.Read(buffer)
+	return count, t.diagnoseError(err)
+}
+
+func (t *TableContent) diagnoseError(cause error) error {
+	if cause != nil && !health.IsCorruption(cause) {
+		t.db.Diagnose(cause, func() error {
+			content, err := t.prepareCopy()
+			if content != nil {
+				defer content.Close() // it was only read
+				_, err = io.Copy(io.Discard, content)
+			}
+			return t.db.ignoreObsoleteTable(t.path, err)
 		})
 	}
-	if err != nil || data == nil {
-		return "", nil, err
-	}
-	return c.manifest.addTable(table, uint64(len(data))), data, nil
+	return cause
 }
 
 // AddToManifest makes the database that WriteEmpty has written to fs list the copied tables.

@@ -3,6 +3,7 @@ package tablefile
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -53,7 +54,13 @@ func FuzzCopyOfDamagedTable(f *testing.F) {
 		}
 		damaged = damaged[:len(damaged)-int(truncatedBytes)%len(damaged)]
 		require.NoError(t, diskio.WriteFile(fs, path, bytes.Clone(damaged), vfs.WriteCategoryUnspecified))
-		checkCopy := func(copied []byte, err error) {
+		for _, isPartial := range []bool{false, true} {
+			var copied []byte
+			content, err := factory.PrepareCopy(fs, path, span, isPartial)
+			if content != nil {
+				copied, err = io.ReadAll(content)
+				require.NoError(t, content.Close())
+			}
 			switch {
 			case err != nil:
 				require.True(t, health.IsCorruption(err) && !bytes.Equal(damaged, intact), "%v", err)
@@ -63,7 +70,5 @@ func FuzzCopyOfDamagedTable(f *testing.F) {
 				require.Equal(t, readSpan(t, intact, span), readSpan(t, copied, span))
 			}
 		}
-		checkCopy(factory.CopySpan(fs, path, span, nil))
-		checkCopy(ReadVerified(fs, path, len(intact), span, nil))
 	})
 }

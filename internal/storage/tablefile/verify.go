@@ -29,17 +29,17 @@ func Verify(fs vfs.FS, logger *slog.Logger, path string, spans []keys.Span) erro
 	if !strings.HasSuffix(path, ".sst") {
 		return nil
 	}
+	return verifyPath(fs, path, spans, func(damage error) {
+		logger.Warn("table is damaged outside its store's range", "path", path, "error", damage.Error())
+	})
+}
+
+func verifyPath(fs vfs.FS, path string, spans []keys.Span, onDamageOutside func(error)) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close() // it was only read
-	return verifyFile(file, path, spans, func(damage error) {
-		logger.Warn("table is damaged outside its store's range", "path", path, "error", damage.Error())
-	})
-}
-
-func verifyFile(file vfs.File, path string, spans []keys.Span, onDamageOutside func(error)) error {
 	return classifyError(path, visitTable(&checkedFile{File: file, path: path}, sstable.ReaderOptions{}, func(reader *sstable.Reader) error {
 		layout, err := readMetadata(reader)
 		if err != nil {
@@ -110,9 +110,6 @@ func validateRowBlocks(file vfs.File, layout *sstable.Layout) error {
 		handles = append(handles, data.Handle)
 	}
 	var buffer []byte
-	if table, isInMemory := file.(memoryTable); isInMemory {
-		buffer = table.data // holds every block, so nothing is read
-	}
 	var bufferOffset uint64
 	end := layout.Footer.Offset
 	for _, handle := range append(handles, layout.ValueBlock...) {
@@ -123,13 +120,20 @@ func validateRowBlocks(file vfs.File, layout *sstable.Layout) error {
 		if handle.Offset < bufferOffset || handle.Offset+size > bufferOffset+uint64(len(buffer)) {
 			readBytes := int(min(max(size, verifyReadBytes), end-handle.Offset))
 			buffer, bufferOffset = slices.Grow(buffer[:0], readBytes)[:readBytes], handle.Offset
-			if readCount, err := file.ReadAt(buffer, int64(bufferOffset)); readCount < readBytes {
-				return fmt.Errorf("read %d of %d bytes at offset %d: %w", readCount, readBytes, bufferOffset, err)
+			if err := readExactly(file, buffer, int64(bufferOffset)); err != nil {
+				return err
 			}
 		}
 		if err := tableindex.ValidateChecksum(buffer[handle.Offset-bufferOffset:][:size]); err != nil {
 			return fmt.Errorf("%d bytes at offset %d: %w", size, handle.Offset, err)
 		}
+	}
+	return nil
+}
+
+func readExactly(file vfs.File, buffer []byte, offset int64) error {
+	if readCount, err := file.ReadAt(buffer, offset); readCount < len(buffer) {
+		return fmt.Errorf("read %d of %d bytes at offset %d: %w", readCount, len(buffer), offset, err)
 	}
 	return nil
 }

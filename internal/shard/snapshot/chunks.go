@@ -1,0 +1,103 @@
+package snapshot
+
+import (
+	"hash/crc32"
+	"sync"
+
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// Both ends reuse the memory of chunks. Fresh memory costs more CPU than the copy into it,
+// in page faults and collections. See journal/file-snapshots.md.
+
+const (
+	// batchChunks share a read from the disk, and a pull.
+	batchChunks = 16
+	batchBytes  = batchChunks * chunkBytes
+	// readAlignment allows a read to bypass the page cache.
+	readAlignment = 4 << 10
+	// Less than minPooledBytes are allocated, so that a small store costs little memory.
+	minPooledBytes = chunkBytes / 2
+)
+
+var (
+	batchBuffers = sync.Pool{New: func() any { return new([batchBytes]byte) }}
+	chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+)
+
+// chunkBatch is consecutive chunks in a sender's memory.
+type chunkBatch struct {
+	firstIndex uint64
+	// partSizes has the batch's bytes of each of its files.
+	partSizes []int
+	chunks    []*peerpb.SnapshotChunk
+	pooled    *[batchBytes]byte
+	// isRepeated means that a chunk was sent twice, so the network may hold it after the receiver has written it.
+	isRepeated bool
+}
+
+func (t *Transfer) planBatch(firstIndex uint64) *chunkBatch {
+	batch := &chunkBatch{firstIndex: firstIndex}
+	for index := firstIndex; index < min(firstIndex+batchChunks, t.getChunkCount()); index++ {
+		_, offset, size := t.locateChunk(index)
+		if offset == 0 || index == firstIndex {
+			batch.partSizes = append(batch.partSizes, 0)
+		}
+		batch.partSizes[len(batch.partSizes)-1] += int(size)
+	}
+	return batch
+}
+
+func alignSize(size int) int { return (size + readAlignment - 1) &^ (readAlignment - 1) }
+
+func (b *chunkBatch) allocateBuffer() []byte {
+	byteCount := 0
+	for _, size := range b.partSizes {
+		byteCount += alignSize(size)
+	}
+	if byteCount < minPooledBytes {
+		return make([]byte, byteCount)
+	}
+	b.pooled = batchBuffers.Get().(*[batchBytes]byte)
+	return b.pooled[:]
+}
+
+func (b *chunkBatch) readChunks(stream Stream) error {
+	buffer := b.allocateBuffer()
+	for _, size := range b.partSizes {
+		if err := stream.ReadContent(buffer[:size]); err != nil {
+			return err
+		}
+		for offset := 0; offset < max(size, 1); offset += chunkBytes {
+			data := buffer[offset:min(offset+chunkBytes, size)]
+			b.chunks = append(b.chunks, &peerpb.SnapshotChunk{Index: b.getEndIndex(), Data: data, Checksum: crc32.Checksum(data, checksumTable)})
+		}
+		buffer = buffer[alignSize(size):]
+	}
+	return nil
+}
+
+func (b *chunkBatch) getEndIndex() uint64 { return b.firstIndex + uint64(len(b.chunks)) }
+
+// release requires that the receiver has written the chunks.
+func (b *chunkBatch) release() {
+	if b.pooled != nil && !b.isRepeated {
+		batchBuffers.Put(b.pooled)
+	}
+}
+
+// cloneChunk detaches chunk from its frame.
+func cloneChunk(chunk *peerpb.SnapshotChunk) *peerpb.SnapshotChunk {
+	var buffer []byte
+	if len(chunk.Data) >= minPooledBytes {
+		buffer = chunkBuffers.Get().(*[chunkBytes]byte)[:0]
+	}
+	return &peerpb.SnapshotChunk{Index: chunk.Index, Data: append(buffer, chunk.Data...), Checksum: chunk.Checksum}
+}
+
+// releaseChunk takes a result of cloneChunk.
+func releaseChunk(chunk *peerpb.SnapshotChunk) {
+	if cap(chunk.Data) == chunkBytes {
+		chunkBuffers.Put((*[chunkBytes]byte)(chunk.Data[:chunkBytes]))
+	}
+}
