@@ -60,7 +60,9 @@ func (t *logTruncator) releaseLog() {
 	for _, blocker := range log.ListBlockers(plan.HoldBytes) {
 		forcedIndexes[blocker.Shard] = blocker.Through
 	}
+	isAnyHeld := false
 	for _, blocker := range log.ListBlockers(plan.KeepBytes) {
+		isAnyHeld = isAnyHeld || t.isHeld(blocker.Shard)
 		request := retention.Request{Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow}
 		if r := t.node.replicas.get(blocker.Shard); r != nil {
 			r.ReleaseLog(request, plan.IsOverLimit)
@@ -69,6 +71,9 @@ func (t *logTruncator) releaseLog() {
 		} else if record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
 			t.node.replicas.requestLogRelease(record)
 		}
+	}
+	if isAnyHeld && !plan.IsDiskLow {
+		log.IndexSegments(plan.KeepBytes)
 	}
 	t.rewriteBlockers(max(2*plan.KeepBytes, 2*plan.FlushBytes, t.node.shared.Config.LogRetainBytes/minRewriteAgeDivisor))
 }

@@ -58,13 +58,22 @@ func decodeBatchHeader(content []byte, address batchAddress) (header batchHeader
 	if address.Offset+batchHeaderBytes > int64(len(content)) {
 		return header, false
 	}
-	data := content[address.Offset:][:batchHeaderBytes]
-	fields, checksum := data[:batchHeaderBytes-4], data[batchHeaderBytes-4:]
-	if computeChecksum(fields) != binary.LittleEndian.Uint32(checksum) {
+	header, ok = decodeHeaderFields(content[address.Offset:])
+	return header, ok && header.Address == address
+}
+
+// decodeHeaderFields is the inverse of encodeInto.
+func decodeHeaderFields(block []byte) (header batchHeader, ok bool) {
+	fields := block[:batchHeaderBytes-crc32.Size]
+	if computeChecksum(fields) != binary.LittleEndian.Uint32(block[len(fields):]) {
 		return header, false
 	}
-	_, err := binary.Decode(fields, binary.LittleEndian, &header)
-	return header, err == nil && header.Address == address
+	getField := func(position int) uint64 { return binary.LittleEndian.Uint64(fields[8*position:]) }
+	return batchHeader{
+		Address:  batchAddress{LogID: getField(0), Segment: segmentNumber(getField(1)), Offset: int64(getField(2))},
+		Position: Position(getField(3)), FirstSegment: segmentNumber(getField(4)), PayloadBytes: getField(5),
+		PayloadChecksum: binary.LittleEndian.Uint32(fields[6*8:]), IsSealed: fields[len(fields)-1] != 0,
+	}, true
 }
 
 // hasValidPayload checks the batch's payload in its segment's content.
@@ -97,6 +106,8 @@ type mutation struct {
 	// truncate includes the term, because a replay may start after that entry.
 	truncate *ids.EntryID
 
+	// packed locates the entries of a replayed mutation, which has no others.
+	packed   *packedIndex
 	sequence uint64 // counts the group's mutations; not stored
 }
 
@@ -201,6 +212,16 @@ func (d *decoder) readEntryID() *ids.EntryID {
 
 // readMutation is the inverse of appendTo.
 func (d *decoder) readMutation() (m mutation, extents []extent, err error) {
+	m, slots, err := d.readLocations(nil)
+	for _, s := range slots {
+		m.entries = append(m.entries, newEntry(uint64(s.index), uint64(s.term), s.entryType, d.data[s.extent.offset:s.extent.end()]))
+		extents = append(extents, s.extent)
+	}
+	return m, extents, err
+}
+
+// readLocations returns a mutation without its entries, whose locations it appends to slots.
+func (d *decoder) readLocations(slots []uncachedSlot) (m mutation, _ []uncachedSlot, err error) {
 	start := d.offset
 	m.shard = ids.ShardID(d.readNumber())
 	flags := d.readNumber()
@@ -215,9 +236,10 @@ func (d *decoder) readMutation() (m mutation, extents []extent, err error) {
 		index, count := d.readNumber(), d.readNumber()
 		d.isMalformed = d.isMalformed || index == 0 || index+count < index
 		for ; count > 0 && !d.isMalformed; index, count = index+1, count-1 {
-			entry := newEntry(index, d.readNumber(), raftpb.EntryType(d.readNumber()), d.readBytes())
-			m.entries = append(m.entries, entry)
-			extents = append(extents, newExtent(entry.Data, d.offset-len(entry.Data)))
+			s := slot{term: ids.Term(d.readNumber()), entryType: raftpb.EntryType(d.readNumber())}
+			data := d.readBytes()
+			s.extent = newExtent(data, d.offset-len(data))
+			slots = append(slots, uncachedSlot{s, ids.Index(index)})
 		}
 	}
 	if flags&flagHardState != 0 {
@@ -229,7 +251,7 @@ func (d *decoder) readMutation() (m mutation, extents []extent, err error) {
 	if d.isMalformed || flags >= flagLimit {
 		return mutation{}, nil, fmt.Errorf("%w: malformed record at offset %d", ErrCorrupt, start)
 	}
-	return m, extents, nil
+	return m, slots, nil
 }
 
 // newEntry allocates an entry together with the fields that it points to.

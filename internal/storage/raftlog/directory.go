@@ -86,8 +86,7 @@ func (s *segmentSet) listSegments() ([]segmentNumber, error) {
 	names, err := s.fs.List(s.log.options.Directory)
 	var numbers []segmentNumber
 	for _, name := range names {
-		var number segmentNumber
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && name == number.String() {
+		if number, ok := parseSegmentName(name); ok {
 			numbers = append(numbers, number)
 		}
 	}

@@ -31,4 +31,9 @@
 // overwriting allocated blocks changes no file system metadata to sync. Entries
 // that must stay for long are appended again, by RewriteEntries. If they are too
 // many, ShrinkSegments drops the data around them, and sorts them by group.
+//
+// # Index files
+//
+// Open does not read a segment for which IndexSegments or a shrink has written an
+// index file. Damage to such a segment is found when one of its entries is read.
 package raftlog

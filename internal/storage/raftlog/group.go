@@ -205,18 +205,16 @@ func (g *Group) applyMutation(m *mutation) (isContiguous bool) {
 	}
 	isContiguous = true
 	for i, entry := range m.entries {
-		index := ids.Index(entry.GetIndex())
-		if i == 0 && index > g.truncated.Index && index <= g.lastIndex() {
-			g.dropSuffix(index)
-		} else if index != g.lastIndex()+1 {
-			g.dropEntries(ids.EntryID{Index: index - 1})
-			isContiguous = false
-		}
+		isContiguous = g.prepareAppend(ids.Index(entry.GetIndex()), i == 0) && isContiguous
 		g.slots = append(g.slots, slot{
 			term: ids.Term(entry.GetTerm()), entryType: entry.GetType(),
 			sequence: m.sequence, bytesBefore: g.endBytes, cached: entry,
 		})
 		g.endBytes += getEntryBytes(entry)
+	}
+	for i, block := range m.listBlocks() {
+		g.prepareAppend(block.firstIndex, i == 0)
+		g.appendBlock(block)
 	}
 	if m.hardState != nil {
 		g.hardState = *m.hardState
@@ -225,6 +223,24 @@ func (g *Group) applyMutation(m *mutation) (isContiguous bool) {
 		g.truncateThrough(*m.truncate)
 	}
 	return isContiguous
+}
+
+// prepareAppend makes the log end just before index, and reports whether that left no gap.
+func (g *Group) prepareAppend(index ids.Index, mayReplace bool) (isContiguous bool) {
+	if mayReplace && index > g.truncated.Index && index <= g.lastIndex() {
+		g.dropSuffix(index)
+	} else if index != g.lastIndex()+1 {
+		g.dropEntries(ids.EntryID{Index: index - 1})
+		return false
+	}
+	return true
+}
+
+// appendBlock requires that g.slots is empty, as in a replay.
+func (g *Group) appendBlock(block slotBlock) {
+	block.sequence, block.startBytes, block.endBytes = g.sequence, g.endBytes, g.endBytes+block.endBytes-block.startBytes
+	g.packed.blocks, g.packed.encodedBytes = append(g.packed.blocks, block), g.packed.encodedBytes+int64(len(block.encoded))
+	g.packedCount, g.endBytes = block.lastIndex-g.truncated.Index, block.endBytes
 }
 
 // dropSuffix drops the entries from the live one at low on.

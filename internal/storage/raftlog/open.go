@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,34 +106,33 @@ func (r *recovery) openSegments() error {
 		}
 		s.live = append(s.live, segment)
 	}
-	return nil
+	return s.findIndexFiles()
 }
 
 // replaySegment applies the segment's batches and, unless the last one seals
 // it, checks that no batch lies beyond the end of the log.
 func (r *recovery) replaySegment(segment *segment) error {
-	r.content = slices.Grow(r.content[:0], int(segment.fileBytes))[:segment.fileBytes]
-	if err := segment.readAt(r.content, 0); err != nil {
-		return err
-	}
-	for r.end.Segment == segment.number {
-		header, ok := decodeBatchHeader(r.content, r.end)
-		if !ok {
-			break
+	if segment.mayHaveIndexFile.Load() {
+		summary, err := r.readIndexFile(segment)
+		if err == nil {
+			return r.applySummary(segment, summary)
 		}
-		if !header.hasValidPayload(r.content) {
-			r.isTailTorn = true
-			break
-		}
-		payload := header.newDecoder(r.content)
-		end := int64(len(payload.data))
-		if err := r.replayBatch(segment, header, payload); err != nil {
+		r.log.options.Logger.Info("ignoring an index file of the raft log", "segment", segment.number.String(), "error", err)
+		if err := segment.removeIndexFile(); err != nil {
 			return err
 		}
-		r.last, r.end.Offset, segment.usedBytes = header, roundUpToBlock(end), roundUpToBlock(end)
-		if header.IsSealed {
-			r.end.Segment, r.end.Offset = segment.number+1, 0
-			return nil
+		segment.mayHaveIndexFile.Store(false)
+	}
+	if err := r.readContent(segment); err != nil {
+		return err
+	}
+	if r.end.Segment == segment.number {
+		summary, err := summarizeSegment(r.content, r.end)
+		if err == nil {
+			err = r.applySummary(segment, summary)
+		}
+		if err != nil || summary.last.IsSealed {
+			return err
 		}
 	}
 	address := batchAddress{LogID: r.end.LogID, Segment: segment.number}
@@ -150,23 +148,27 @@ func (r *recovery) replaySegment(segment *segment) error {
 	return nil
 }
 
-func (r *recovery) replayBatch(segment *segment, header batchHeader, payload decoder) error {
-	if header.Position < r.last.Position || header.FirstSegment > segment.number {
-		return fmt.Errorf("%w: the batch at offset %d is out of order", ErrCorrupt, header.Address.Offset)
+func (r *recovery) readContent(file *segment) error {
+	r.content = slices.Grow(r.content[:0], int(file.fileBytes))[:file.fileBytes]
+	return file.readAt(r.content, 0)
+}
+
+func (r *recovery) applySummary(segment *segment, summary *segmentSummary) error {
+	if r.isTailTorn = summary.isTailTorn; summary.usedBytes == 0 {
+		return nil
 	}
-	for payload.offset < len(payload.data) {
-		m, extents, err := payload.readMutation()
-		if err != nil {
-			return err
+	if summary.first.Position < r.last.Position {
+		return fmt.Errorf("%w: the batch at offset 0 is out of order", ErrCorrupt)
+	}
+	for m := range summary.iterateMutations {
+		for position := range m.listBlocks() {
+			m.packed.blocks[position].segment = segment
 		}
-		m.metadata = bytes.Clone(m.metadata)
-		group := r.log.getGroup(m.shard)
-		group.applyMutation(&m)
-		if len(m.entries) > 0 {
-			run := newEntryRun(group, &m)
-			run.setLocation(segment, 0, extents)
-			run.evictFromCache() // the entries alias r.content
-		}
+		r.log.getGroup(m.shard).applyMutation(m)
+	}
+	r.last, r.end.Offset, segment.usedBytes = summary.last, summary.usedBytes, summary.usedBytes
+	if r.last.IsSealed {
+		r.end.Segment, r.end.Offset = segment.number+1, 0
 	}
 	return nil
 }
@@ -177,7 +179,7 @@ func (r *recovery) repairTail() error {
 	// kernel counts those pages as clean. Only a new write reaches the disk.
 	if last := r.last.Address; last.Segment != 0 {
 		live := r.log.segments.live
-		batch := r.content[:batchHeaderBytes+r.last.PayloadBytes]
+		batch := make([]byte, batchHeaderBytes+r.last.PayloadBytes)
 		if err := live[last.Segment-live[0].number].readAt(batch, last.Offset); err != nil {
 			return err
 		}

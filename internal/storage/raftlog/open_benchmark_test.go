@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -27,10 +28,20 @@ func BenchmarkOpen(b *testing.B) {
 		})
 	}
 	require.NoError(b, closeAndWait(log))
-	b.SetBytes(entryCount * entryBytes)
-	for b.Loop() {
-		log, err = Open(options)
-		require.NoError(b, err)
-		require.NoError(b, closeAndWait(log))
+	measureOpen := func(b *testing.B) {
+		b.SetBytes(entryCount * entryBytes)
+		for b.Loop() {
+			log, err = Open(options)
+			require.NoError(b, err)
+			require.NoError(b, closeAndWait(log))
+		}
 	}
+	b.Run("segments", measureOpen)
+	log, err = Open(options)
+	require.NoError(b, err)
+	for log.IndexSegments(0); log.segments.indexCount.Load() > 0; log.IndexSegments(0) {
+		time.Sleep(time.Millisecond)
+	}
+	require.NoError(b, closeAndWait(log))
+	b.Run("index files", measureOpen)
 }

@@ -116,6 +116,7 @@ type uncachedSlot struct {
 }
 
 // readEntries reads slots into entries, whose first element has the index low.
+// After damage it deletes the segment's index file, so that the next Open finds the damage too.
 func readEntries(low uint64, slots []uncachedSlot, entries []*raftpb.Entry) error {
 	for len(slots) > 0 {
 		segment, start := slots[0].segment, slots[0].extent.offset
@@ -126,14 +127,16 @@ func readEntries(low uint64, slots []uncachedSlot, entries []*raftpb.Entry) erro
 			count++
 		}
 		buffer := make([]byte, slots[count-1].extent.end()-start)
-		if err := segment.readAt(buffer, start); err != nil {
+		if err := segment.readAt(buffer, start); errors.Is(err, errSegmentFreed) || errors.Is(err, ErrClosed) {
 			return err
+		} else if err != nil {
+			return errors.Join(err, segment.removeIndexFile())
 		}
 		for _, s := range slots[:count] {
 			data := buffer[s.extent.offset-start:][:s.extent.length]
 			if computeChecksum(data) != s.extent.checksum {
-				return fmt.Errorf("%w: entry %d at offset %d of segment %s has a wrong checksum",
-					ErrCorrupt, s.index, s.extent.offset, segment.number)
+				return errors.Join(fmt.Errorf("%w: entry %d at offset %d of segment %s has a wrong checksum",
+					ErrCorrupt, s.index, s.extent.offset, segment.number), segment.removeIndexFile())
 			}
 			entries[uint64(s.index)-low] = newEntry(uint64(s.index), uint64(s.term), s.entryType, data)
 		}

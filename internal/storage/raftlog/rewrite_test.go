@@ -49,6 +49,9 @@ func TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes(t *testi
 			if c.log.ShrinkSegments(c.random.Int64N(8*blockBytes), seed%2 == 0); int(c.log.position) == len(c.history) {
 				c.history = append(c.history, c.history[len(c.history)-1])
 			}
+			if seed%3 > 0 {
+				c.log.IndexSegments(c.random.Int64N(8 * blockBytes))
+			}
 			for _, s := range c.log.segments.live {
 				if s.isShrunk && s.usedBytes < c.options.SegmentBytes {
 					shrunkSegments[s] = true

@@ -19,6 +19,11 @@ type segmentNumber uint64
 // String returns the segment's file name.
 func (n segmentNumber) String() string { return fmt.Sprintf(segmentNameFormat, uint64(n)) }
 
+func parseSegmentName(name string) (number segmentNumber, ok bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &number)
+	return number, err == nil && name == number.String()
+}
+
 // segment is one file of the log. A long log has thousands, so each is open only while it is read.
 type segment struct {
 	number segmentNumber
@@ -31,6 +36,8 @@ type segment struct {
 	shrunkLiveBytes int64
 	// isShrinking is set from when ShrinkSegments selects the segment.
 	isShrinking atomic.Bool
+	// mayHaveIndexFile is set from when the segment is selected for one.
+	mayHaveIndexFile atomic.Bool
 
 	closeMutex  sync.RWMutex // keeps the file from being reused during a read
 	closeReason error

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,11 +31,15 @@ type segmentSet struct {
 
 	// shrinkCount is the number of shrinks that have been selected and have not ended.
 	shrinkCount atomic.Int32
+	// indexCount is the same for index files.
+	indexCount atomic.Int32
 
 	// Only tasks of queue use these.
 	retry           noSpaceRetry
 	cancelSpareTrim func() // nil unless the timer is set
 	isClosed        bool
+	// content is the buffer of readLiveSegment, until the next collection.
+	content weak.Pointer[[]byte]
 
 	mu sync.Mutex
 	// The three lists are in order, and live and spares have no gap.
@@ -54,11 +59,35 @@ func (s *segmentSet) openForWriting(number segmentNumber) (vfs.File, error) {
 }
 
 func (s *segmentSet) openSegment(number segmentNumber) (*segment, error) {
-	info, err := s.fs.Stat(s.getPath(number))
+	return s.openFile(number, s.getPath(number))
+}
+
+func (s *segmentSet) openFile(number segmentNumber, path string) (*segment, error) {
+	info, err := s.fs.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	return &segment{number: number, fs: s.fs, path: s.getPath(number), fileBytes: info.Size()}, nil
+	return &segment{number: number, fs: s.fs, path: path, fileBytes: info.Size()}, nil
+}
+
+// readLiveSegment returns the content of a sealed segment until the next call, or nil if it is no longer in use. It must run on the queue.
+func (s *segmentSet) readLiveSegment(sealed *segment) ([]byte, error) {
+	s.mu.Lock()
+	isLive, usedBytes := slices.Contains(s.live, sealed), int(sealed.usedBytes)
+	s.mu.Unlock()
+	if !isLive || s.isClosed || s.log.getFailure() != nil {
+		return nil, nil
+	}
+	content := s.content.Value()
+	if content == nil {
+		content = new([]byte)
+		s.content = weak.Make(content)
+	}
+	*content = slices.Grow((*content)[:0], usedBytes)[:usedBytes]
+	if err := sealed.readAt(*content, 0); err != nil {
+		return nil, err
+	}
+	return *content, nil
 }
 
 func (s *segmentSet) createFile(number segmentNumber) error {
@@ -138,7 +167,10 @@ func (s *segmentSet) maintainFiles() {
 func (s *segmentSet) freeSegment(old *segment, next segmentNumber, shouldRecycle bool) error {
 	s.log.options.Runtime.HitFailpoint("raftlog.before-free-segment")
 	old.close(errSegmentFreed)
-	var err error
+	err := old.removeIndexFile()
+	if err != nil {
+		return err
+	}
 	if shouldRecycle {
 		err = s.fs.Rename(s.getPath(old.number), s.getPath(next))
 	} else {

@@ -123,17 +123,19 @@ func (g *Group) relocate(old, shrunk *segment, live extentMap) {
 
 // shrinkSegment replaces old's file atomically. After a crash, either version is valid.
 func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64) error {
-	s.mu.Lock()
-	isLive, usedBytes := old.number >= s.live[0].number, old.usedBytes
-	s.mu.Unlock()
-	if !isLive || s.isClosed || s.log.getFailure() != nil {
-		return nil
-	}
-	content := make([]byte, usedBytes)
-	if err := old.readAt(content, 0); err != nil {
+	content, err := s.readLiveSegment(old)
+	if content == nil {
 		return err
 	}
-	content, err := dropEntryData(content, batchAddress{LogID: s.log.id, Segment: old.number}, live)
+	content, err = dropEntryData(content, batchAddress{LogID: s.log.id, Segment: old.number}, live)
+	if err != nil {
+		return err
+	}
+	shrunk := &segment{
+		number: old.number, fs: s.fs, path: old.path, usedBytes: int64(len(content)), fileBytes: int64(len(content)),
+		isShrunk: true, shrunkLiveBytes: liveBytes,
+	}
+	index, err := s.buildIndexFile(shrunk, content) // A write may change content.
 	if err != nil {
 		return err
 	}
@@ -141,10 +143,6 @@ func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64
 	// Unlike the log's own writes, this one is paced, so that it delays no sync.
 	if err := diskio.WriteFile(s.fs, temporaryPath, content, vfs.WriteCategoryUnspecified); err != nil {
 		return err
-	}
-	shrunk := &segment{
-		number: old.number, fs: s.fs, path: old.path, usedBytes: int64(len(content)), fileBytes: int64(len(content)),
-		isShrunk: true, shrunkLiveBytes: liveBytes,
 	}
 	// A read with an old extent must get the old file, or else look its entry up again.
 	return old.runWithFile(func() error {
@@ -154,7 +152,7 @@ func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64
 		s.syncNames()
 		s.replaceSegment(old, shrunk, live)
 		old.close(errSegmentFreed)
-		return nil
+		return shrunk.writeIndexFile(index)
 	})
 }
 
