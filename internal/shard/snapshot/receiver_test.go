@@ -127,3 +127,35 @@ func TestLostWindowIsPulledAgainAtOnce(t *testing.T) {
 	f.sendOverSlowLink(func(sentCount int) (time.Duration, bool) { return time.Millisecond, sentCount <= minWindowChunks })
 	require.Less(t, f.Elapsed(), 3*time.Second)
 }
+
+// A saturated sender answers pulls only in its turns, which is like a long round trip.
+func TestWindowGrowsUntilALongRoundTripIsNoLimit(t *testing.T) {
+	const fileCount, roundTrip = 48, 100 * time.Millisecond
+	f := newFixture(t, 1)
+	f.receiver.options.BytesPerSecond = 1 << 30
+	f.sender.options.Send = func(_ ids.NodeID, message *peerpb.SnapshotMessage) {
+		f.After(roundTrip, func() { f.receiver.Receive(senderID, message) }) // The chunks' memory is still the sender's.
+	}
+	f.RunFor(time.Second)
+	f.sender.ObserveForeground(Foreground{})
+	f.receiver.ObserveForeground(Foreground{})
+	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, fileCount)}
+	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
+		func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
+	f.RunFor(fileCount * roundTrip / 3)
+	byteCount, _ := transfer.GetProgress()
+	require.EqualValues(t, fileCount*len(files["e.sst"]), byteCount)
+	f.RunFor(5 * time.Second)
+	require.Equal(t, []error{nil}, f.results)
+}
+
+func TestTransferWithAnEndThatPullsSingleChunks(t *testing.T) {
+	f := newFixture(t, 1)
+	f.intercept = func(message *peerpb.SnapshotMessage) int {
+		message.AcceptsPullCount, message.PullCount, message.WrittenCount = false, 0, 0
+		return 1
+	}
+	f.send()
+	f.finish()
+	require.Equal(t, []error{nil}, f.results)
+}

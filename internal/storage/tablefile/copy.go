@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -70,23 +69,20 @@ func (f *Factory) PrepareCopy(fs vfs.FS, path string, span keys.Span, isPartial 
 }
 
 func (f *Factory) planCopy(c *Copy, source *suffixCache, isPartial bool) error {
-	var layout *sstable.Layout
+	var layout rowLayout
 	if err := visitTable(&checkedFile{File: source, path: c.path}, sstable.ReaderOptions{}, func(reader *sstable.Reader) (err error) {
-		layout, err = readMetadata(reader)
+		layout, err = readMetadata(source, reader)
 		return err
 	}); err != nil {
 		return err
 	}
-	for _, data := range layout.Data {
-		if data.Offset != uint64(c.end) || data.Length > layout.Footer.Offset {
-			return fmt.Errorf("the data block of %d bytes at offset %d does not follow offset %d", data.Length, data.Offset, c.end)
-		}
-		c.end += int64(data.Length) + block.TrailerLen
+	for _, size := range layout.dataSizes {
+		c.end += int64(size)
 	}
 	if err := source.extendTo(c.end); err != nil {
 		return err
 	}
-	if err := c.checkDamage(validateRowBlocks(source, &sstable.Layout{ValueBlock: layout.ValueBlock, Footer: layout.Footer})); err != nil {
+	if err := c.checkDamage(validateRowBlocks(source, rowLayout{valueBlocks: layout.valueBlocks})); err != nil {
 		return err
 	}
 	if c.metadata = source.getSuffix(c.end); isPartial {
@@ -94,11 +90,9 @@ func (f *Factory) planCopy(c *Copy, source *suffixCache, isPartial bool) error {
 			return err
 		}
 	}
-	c.blockSizes = make([]uint32, 0, len(layout.Data))
-	for _, data := range layout.Data {
-		if offset := int64(data.Offset); c.offset <= offset && offset < c.end {
-			c.blockSizes = append(c.blockSizes, uint32(data.Length+block.TrailerLen))
-		}
+	c.blockSizes = layout.dataSizes
+	for offset := int64(0); offset < c.offset; c.blockSizes = c.blockSizes[1:] {
+		offset += int64(c.blockSizes[0])
 	}
 	return nil
 }

@@ -7,11 +7,11 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -41,7 +41,7 @@ func verifyPath(fs vfs.FS, path string, spans []keys.Span, onDamageOutside func(
 	}
 	defer file.Close() // it was only read
 	return classifyError(path, visitTable(&checkedFile{File: file, path: path}, sstable.ReaderOptions{}, func(reader *sstable.Reader) error {
-		layout, err := readMetadata(reader)
+		layout, err := readMetadata(file, reader)
 		if err != nil {
 			return err
 		}
@@ -82,51 +82,58 @@ func classifyError(path string, err error) error {
 	return health.NewTableError(path, err)
 }
 
-// readMetadata reads every block that holds no row.
-func readMetadata(reader *sstable.Reader) (*sstable.Layout, error) {
-	layout, err := reader.Layout() // reads the indexes
-	if err != nil {
-		return nil, err
-	}
-	handles := []block.Handle{layout.Properties, layout.RangeDel}
-	for _, filter := range layout.Filter {
-		handles = append(handles, filter.Handle)
-	}
-	for _, handle := range slices.DeleteFunc(handles, func(handle block.Handle) bool { return handle.Length == 0 }) {
-		buffer, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.Metadata,
-			func(*block.Metadata, []byte) error { return nil })
-		if err != nil {
-			return nil, err
-		}
-		buffer.Release()
-	}
-	return layout, nil
+// rowLayout locates the blocks that hold a table's rows.
+type rowLayout struct {
+	// dataSizes describes adjacent blocks from offset zero.
+	dataSizes   []uint32
+	valueBlocks []block.Handle
 }
 
-// validateRowBlocks checks the checksums of the data and value blocks, and decodes none.
-func validateRowBlocks(file vfs.File, layout *sstable.Layout) error {
-	handles := make([]block.Handle, 0, len(layout.Data)+len(layout.ValueBlock))
-	for _, data := range layout.Data {
-		handles = append(handles, data.Handle)
+// readMetadata verifies every block of file that holds no row.
+func readMetadata(file vfs.File, reader *sstable.Reader) (layout rowLayout, err error) {
+	fileBytes := reader.BlockReader().Readable().Size()
+	layout.dataSizes, err = tableindex.VerifyMetadata(file, fileBytes, reader.Attributes.Has(sstable.AttributeTwoLevelIndex))
+	if err != nil || !reader.Attributes.Has(sstable.AttributeValueBlocks) {
+		return layout, err
 	}
-	var buffer []byte
-	var bufferOffset uint64
-	end := layout.Footer.Offset
-	for _, handle := range append(handles, layout.ValueBlock...) {
-		size := handle.Length + block.TrailerLen
-		if max(handle.Offset, handle.Length, handle.Offset+size) > end {
-			return fmt.Errorf("the block of %d bytes at offset %d overlaps the footer at offset %d", size, handle.Offset, end)
+	all, err := reader.Layout()
+	if err == nil {
+		layout.valueBlocks = all.ValueBlock
+	}
+	return layout, err
+}
+
+var verifyBuffers = sync.Pool{New: func() any { return new([verifyReadBytes]byte) }}
+
+// validateRowBlocks checks the checksums of the data and value blocks, and decodes none.
+func validateRowBlocks(file vfs.File, layout rowLayout) error {
+	for _, handle := range layout.valueBlocks {
+		if err := validateAdjacentBlocks(file, int64(handle.Offset), []uint32{uint32(handle.Length + block.TrailerLen)}); err != nil {
+			return err
 		}
-		if handle.Offset < bufferOffset || handle.Offset+size > bufferOffset+uint64(len(buffer)) {
-			readBytes := int(min(max(size, verifyReadBytes), end-handle.Offset))
-			buffer, bufferOffset = slices.Grow(buffer[:0], readBytes)[:readBytes], handle.Offset
-			if err := readExactly(file, buffer, int64(bufferOffset)); err != nil {
-				return err
+	}
+	return validateAdjacentBlocks(file, 0, layout.dataSizes)
+}
+
+func validateAdjacentBlocks(file vfs.File, offset int64, sizes []uint32) error {
+	pooled := verifyBuffers.Get().(*[verifyReadBytes]byte)
+	defer verifyBuffers.Put(pooled)
+	for len(sizes) > 0 {
+		blockCount, byteCount := 1, int(sizes[0])
+		for ; blockCount < len(sizes) && byteCount+int(sizes[blockCount]) <= verifyReadBytes; blockCount++ {
+			byteCount += int(sizes[blockCount])
+		}
+		buffer := slices.Grow(pooled[:0], byteCount)[:byteCount]
+		if err := readExactly(file, buffer, offset); err != nil {
+			return err
+		}
+		for _, size := range sizes[:blockCount] {
+			if err := tableindex.ValidateChecksum(buffer[:size]); err != nil {
+				return fmt.Errorf("%d bytes at offset %d: %w", size, offset, err)
 			}
+			buffer, offset = buffer[size:], offset+int64(size)
 		}
-		if err := tableindex.ValidateChecksum(buffer[handle.Offset-bufferOffset:][:size]); err != nil {
-			return fmt.Errorf("%d bytes at offset %d: %w", size, handle.Offset, err)
-		}
+		sizes = sizes[blockCount:]
 	}
 	return nil
 }
