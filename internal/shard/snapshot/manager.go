@@ -37,7 +37,7 @@ import (
 
 const (
 	chunkBytes = 256 << 10
-	// A transfer's window is what it has written in one repeatInterval, so a sender that rarely gets its
+	// A transfer's window grows by what it has written in one repeatInterval, so a sender that rarely gets its
 	// core sends much in each turn. A node's transfers share maxWindowChunks, which fit the sender's queue.
 	minWindowChunks = 16
 	maxWindowChunks = 96

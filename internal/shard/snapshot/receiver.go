@@ -177,7 +177,7 @@ func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 		return minWindowChunks, 1
 	}
 	recentChunks := max(r.lastIntervalChunks, r.nextWrite-r.intervalStart)
-	windowChunks = max(min(recentChunks, maxWindowChunks/uint64(r.manager.GetIncomingCount())), minWindowChunks)
+	windowChunks = max(min(minWindowChunks+recentChunks, maxWindowChunks/uint64(r.manager.GetIncomingCount())), minWindowChunks)
 	burstChunks := uint64(float64(r.pacer.getRate(r.BytesPerSecond))*burstDuration.Seconds()) / chunkBytes
 	return windowChunks, max(min(windowChunks/pullsPerWindow, burstChunks, batchChunks), 1)
 }

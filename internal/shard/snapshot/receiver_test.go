@@ -142,7 +142,7 @@ func TestWindowGrowsUntilALongRoundTripIsNoLimit(t *testing.T) {
 	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, fileCount)}
 	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
 		func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
-	f.RunFor(fileCount * roundTrip / 3)
+	f.RunFor(fileCount * roundTrip / 2) // The initial window holds one file.
 	byteCount, _ := transfer.GetProgress()
 	require.EqualValues(t, fileCount*len(files["e.sst"]), byteCount)
 	f.RunFor(5 * time.Second)
