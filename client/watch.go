@@ -44,12 +44,21 @@ const (
 	EventDelete = pb.WatchEvent_KIND_DELETE
 	// EventExpire has the record that expired.
 	EventExpire = pb.WatchEvent_KIND_EXPIRE
+	// EventDeleteRange says that every record in [Key, RangeEnd) is gone. One DeleteRange may yield several.
+	EventDeleteRange = pb.WatchEvent_KIND_DELETE_RANGE
 )
 
-// Event is one change of one record.
+// Event is one change of one record, or the deletion of a range.
 type Event struct {
 	Kind EventKind
 	Record
+	// RangeEnd is set for EventDeleteRange, unless the range has no upper bound.
+	RangeEnd string
+}
+
+// Affects reports whether the event changes key.
+func (e Event) Affects(key string) bool {
+	return key == e.Key || e.Kind == EventDeleteRange && key > e.Key && (e.RangeEnd == "" || key < e.RangeEnd)
 }
 
 // Changes is one step of a watch. It may have no events.
@@ -162,7 +171,7 @@ func convertChanges(response *pb.WatchResponse) Changes {
 		Events: make([]Event, len(response.Events)), Cursor: base64.StdEncoding.EncodeToString(response.Cursor), Established: response.Established,
 	}
 	for index, event := range response.Events {
-		changes.Events[index] = Event{event.Kind, convertRecord(event.Record)}
+		changes.Events[index] = Event{event.Kind, convertRecord(event.Record), string(event.RangeEnd)}
 	}
 	if response.CompleteBeforeMicros != 0 {
 		changes.CompleteBefore = time.UnixMicro(response.CompleteBeforeMicros)

@@ -145,7 +145,7 @@ func IfValue(value []byte) Option { return newCondition(pb.Condition_KIND_VALUE_
 func newCondition(kind pb.Condition_Kind, version uint64, value []byte) Option {
 	return func(b *txnBuilder) error {
 		if b.mutation == nil {
-			return errors.New("a condition needs a key: pass it to an Op, not to Txn")
+			return errors.New("a condition needs a key: pass it to an Op, not to Txn or DeleteRange")
 		}
 		b.txn.Conditions = append(b.txn.Conditions, &pb.Condition{
 			Kind: kind, Key: b.mutation.Key, Version: version, Value: value,
@@ -211,9 +211,10 @@ func WithIdempotencyKey(key string) Option {
 
 // txnBuilder turns ops and options into a request.
 type txnBuilder struct {
-	txn      *pb.TxnRequest
-	mutation *pb.Mutation // of the op being added; of unspecified kind for OpCheck
-	err      error
+	txn         *pb.TxnRequest
+	mutation    *pb.Mutation           // of the op being added; of unspecified kind for OpCheck
+	deleteRange *pb.DeleteRangeRequest // nil for a transaction
+	err         error
 }
 
 func (b *txnBuilder) addOp(op Op) {

@@ -25,6 +25,8 @@ import (
 
 const (
 	seatPrefix = "seat/"
+	// resetEvent makes the browser clear its map, and reconnect without a cursor.
+	resetEvent = "event: reset\nid:\ndata:\n\n"
 	// A hold's value is its number of tickets. All three are in one partition, so one transaction can change them.
 	holdPrefix, counterKey, cursorKey = "floor#hold/", "floor#available", "floor#cursor"
 )
@@ -40,14 +42,18 @@ func streamSeats(store *client.Client, writer http.ResponseWriter, request *http
 	writer.Header().Set("Content-Type", "text/event-stream")
 	for changes, err := range store.Watch(request.Context(), prefix, client.PrefixEnd(prefix), options) {
 		if err != nil {
-			fmt.Fprint(writer, "event: reset\nid:\ndata:\n\n") // The browser reconnects without a cursor.
+			fmt.Fprint(writer, resetEvent)
 			return
 		}
 		states := map[string]string{}
 		for _, event := range changes.Events {
 			state := "free"
-			if event.Kind == client.EventExisting || event.Kind == client.EventPut {
+			switch event.Kind {
+			case client.EventExisting, client.EventPut:
 				state, _, _ = strings.Cut(string(event.Value), " ")
+			case client.EventDeleteRange:
+				fmt.Fprint(writer, resetEvent)
+				return
 			}
 			states[strings.TrimPrefix(event.Key, prefix)] = state
 		}

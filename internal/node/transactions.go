@@ -39,12 +39,17 @@ func (n *Node) newTransactionService() *transactions.Service {
 func isServingLeader(view *replica.View) bool { return view.IsLeader && !view.IsFrozen }
 
 func (n *Node) checkTransactionsEnabled() *pb.Failure {
-	if n.directory.GetClusterVersion().Allows(ids.FeatureTransactions) {
+	return n.checkFeature(ids.FeatureTransactions, "transaction spans partitions or has a get")
+}
+
+// checkFeature returns nil if the cluster allows feature. description says why a request needs it.
+func (n *Node) checkFeature(feature ids.Feature, description string) *pb.Failure {
+	if n.directory.GetClusterVersion().Allows(feature) {
 		return nil
 	}
 	failure := &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: fmt.Sprintf(
-		"transaction spans partitions or has a get, which needs cluster version %d; finish the upgrade of all nodes", ids.FeatureTransactions)}
-	if n.GetDiskVersion().Allows(ids.FeatureTransactions) { // The version is about to rise, or this node has yet to learn that it has.
+		"%s, which needs cluster version %d; finish the upgrade of all nodes", description, feature)}
+	if n.GetDiskVersion().Allows(feature) { // The version is about to rise, or this node has yet to learn that it has.
 		failure.Reason, failure.RetryDelayMs = pb.Failure_REASON_UNAVAILABLE, admission.RetryDelayMs
 	}
 	return failure

@@ -85,7 +85,7 @@ func readKeys(b *testing.B, store *storage.Store, effects []byte) {
 		if _, err := snapshot.Get(key); err != nil {
 			b.Fatal(err)
 		}
-	}))
+	}, nil))
 }
 
 func generateEntries(
@@ -179,7 +179,7 @@ func writeBatches(
 	return generateEntries(workload, rowCount, func() {}, func(effects []byte, _ ids.Index) {
 		batch.Reset()
 		// Set fails only on an indexed batch.
-		require.NoError(b, storage.RangeEffects(effects, func(key, value []byte) { _ = batch.Set(key, value, nil) }))
+		require.NoError(b, storage.RangeEffects(effects, func(key, value []byte) { _ = batch.Set(key, value, nil) }, nil))
 		require.NoError(b, batch.Commit(pebble.NoSync))
 	})
 }

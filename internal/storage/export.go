@@ -216,25 +216,25 @@ func (e *Export) Write(directory string) (names []string, err error) {
 	if names, err = fs.List(directory); err != nil {
 		return nil, err
 	}
-	tableCount := 0
-	for _, span := range clipSpans(e.spans, tablefile.RowSpan) {
-		cursor := memtable.NewCursor(e.views, span.Start, span.End)
-		for key, value := cursor.Next(); key != nil; tableCount++ {
-			name := unflushedPrefix + strconv.Itoa(tableCount)
-			names = append(names, name)
-			writer, err := s.engine.NewTableWriter(fs.PathJoin(directory, name))
-			if err != nil {
-				return nil, err
-			}
-			// A file that crossed key spaces would overlap the rest of the first.
-			for space := key[0]; err == nil && key != nil && key[0] == space && writer.ByteCount() < rowtable.TargetFileBytes; {
-				err = writer.Add(key, value)
-				key, value = cursor.Next()
-			}
-			if err := errors.Join(err, writer.Close()); err != nil {
-				return nil, err
-			}
+	var writer *tablefile.Writer
+	closeFile := func() (err error) {
+		if writer != nil {
+			err, writer = writer.Close(), nil
 		}
+		return err
+	}
+	_, err = new(rowtable.Writer).WriteTables(rowtable.Flush{
+		Views: e.views, Spans: clipSpans(e.spans, tablefile.RowSpan), OnProgress: func(float64) error { return nil },
+		CreateFile: func(index int) (path string, _ rowtable.File, err error) {
+			names = append(names, unflushedPrefix+strconv.Itoa(index))
+			if path, err = fs.PathJoin(directory, names[len(names)-1]), closeFile(); err == nil {
+				writer, err = s.engine.NewTableWriter(path)
+			}
+			return path, writer, err
+		},
+	})
+	if err := errors.Join(err, closeFile()); err != nil {
+		return nil, err
 	}
 	const stateName = unflushedPrefix + "state"
 	return append(names, stateName), s.engine.writeStateFile(fs, fs.PathJoin(directory, stateName), e.record.encode)

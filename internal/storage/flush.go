@@ -263,7 +263,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 	}
 	s.cacheGate.Close()
 	generation := s.engine.rowCache.NewGeneration()
-	if !namespace.IsUsed() {
+	if !namespace.IsUsed() || hasDeletedSpans(tables) {
 		return generation
 	}
 	// Inherited tables hold the rows of every sibling, and the flush has sorted them.
@@ -285,6 +285,10 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 	return generation
 }
 
+func hasDeletedSpans(tables *sealedTables) bool {
+	return slices.ContainsFunc(tables.Views, memtable.View.HasDeletedSpans)
+}
+
 // completeFlush replaces the flushed memory tables with the new files.
 func (s *Store) completeFlush(mark Mark, generation rowcache.Generation) {
 	s.flusher.retryCount = 0
@@ -296,6 +300,9 @@ func (s *Store) completeFlush(mark Mark, generation rowcache.Generation) {
 		return
 	}
 	defer s.publishFilesLocked(generation).ReleaseBlocking()
+	if hasDeletedSpans(s.buffer.ListSealed()[0]) { // The row cache cannot find the entries of a span.
+		s.namespace = s.engine.rowCache.NewNamespace()
+	}
 	s.buffer.RemoveOldest()
 	s.flusher.attempt = nil
 	s.startFlushLocked()

@@ -51,7 +51,9 @@ func (s *Store) CollectGarbage(flush func()) {
 	}
 	s.engine.options.Runtime.Go(func() {
 		defer s.garbage.isRunning.Store(false)
-		err := s.db.Use(func() error { return errors.Join(s.collectScannedGarbage(flush), s.collectGarbage(flush)) })
+		err := s.db.Use(func() error {
+			return errors.Join(s.collectDeletedSpans(flush), s.collectScannedGarbage(flush), s.collectGarbage(flush))
+		})
 		if err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
 			s.engine.options.Logger.Warn("reclaiming space failed", "directory", s.Directory(), "error", err)
 		}

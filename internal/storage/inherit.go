@@ -43,7 +43,7 @@ func (s *Store) Freeze(childCount int) *Handover {
 	defer s.mu.Unlock()
 	handover := &Handover{
 		parent:       s,
-		views:        slices.DeleteFunc(s.buffer.AppendViews(nil), func(view memtable.View) bool { return view.KeyCount() == 0 }),
+		views:        slices.DeleteFunc(s.buffer.AppendViews(nil), func(view memtable.View) bool { return view.KeyCount() == 0 && !view.HasDeletedSpans() }),
 		durableIndex: s.durable.Index,
 		mark:         s.mark,
 		childCount:   childCount,

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
@@ -22,6 +24,8 @@ type rowRewriter struct {
 	mustCompress             bool
 	// bounds are the keys ahead, in order, at which a table must end.
 	bounds [][]byte
+	// deletions is empty unless the tables go on top of the source's files.
+	deletions memtable.SpanCursor
 	// nextKey is the first store key that has not been written.
 	nextKey    []byte
 	table      *sstable.Writer // nil between tables
@@ -39,6 +43,7 @@ func newRowRewriter(snapshot *Snapshot, targetBytes int, isFlush bool) (_ *rowRe
 		snapshot.skipsFiles, snapshot.VisitsDeletions = true, true
 		w.bounds, err = store.db.ListFlushBounds()
 		totalBytes = store.MemoryBytes()
+		w.deletions = snapshot.newSpanCursor()
 	} else {
 		// The receiver plans its disk space by the size of the source's files.
 		w.mustCompress = snapshot.files.MayHaveCompressedTables()
@@ -54,7 +59,7 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fi
 	isLast = true
 	err = w.snapshot.Scan(keys.Span{Start: w.nextKey, End: tablefile.RowSpan.End}, func(key, value []byte) bool {
 		if w.table == nil {
-			w.startTable(key, buffers.take(w.bufferBytes))
+			w.startTable(w.deletions.GetLowestKey(key), buffers.take(w.bufferBytes))
 		}
 		if stepBytes >= rewriteStepBytes || bytes.Compare(key, w.tableEnd) >= 0 {
 			w.nextKey, isLast = bytes.Clone(key), false
@@ -70,8 +75,14 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fi
 	if err = errors.Join(err, writeErr); err != nil {
 		return "", nil, false, err
 	}
+	if isLast {
+		if w.nextKey = tablefile.RowSpan.End; w.table == nil && !w.deletions.IsAtEnd() {
+			w.startTable(w.deletions.GetLowestKey(nil), buffers.take(w.bufferBytes))
+		}
+	}
 	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || len(w.content.Data) >= w.targetBytes) {
-		err = w.table.Close()
+		end := slices.MinFunc([][]byte{w.nextKey, w.tableEnd}, bytes.Compare)
+		err = errors.Join(w.deletions.TakeAll(end, w.table.DeleteRange), w.table.Close())
 		data := w.content.Data
 		if len(data) < cap(data)/2 { // Many small tables may be unread.
 			data = bytes.Clone(data)
@@ -80,7 +91,7 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fi
 		name, content = fmt.Sprint(unflushedPrefix, w.tableCount), buffers.newContent(data)
 		w.table, w.content, w.tableCount = nil, nil, w.tableCount+1
 	}
-	return name, content, isLast, err
+	return name, content, isLast && w.deletions.IsAtEnd(), err
 }
 
 func (w *rowRewriter) startTable(firstKey, buffer []byte) {

@@ -119,13 +119,25 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 		visitMemoryRows(span.End)
 		return more, nil
 	}
-	if err := s.files.Scan(span, func(key, value []byte) bool {
+	visitFileRow := func(key, value []byte) bool {
 		if isReplaced := visitMemoryRows(key); more && !isReplaced {
 			more = len(value) == 0 && !s.VisitsDeletions || visit(key, value)
 		}
 		return more
-	}); err != nil {
-		return false, err
+	}
+	// The files are read only between the deleted spans.
+	deletions := memtable.NewSpanCursor(s.views, span)
+	for rest := span; more && !rest.IsEmpty(); {
+		deleted, found := deletions.TakeNext(span.End)
+		if !found {
+			deleted = keys.Span{Start: span.End, End: span.End}
+		}
+		if gap := (keys.Span{Start: rest.Start, End: deleted.Start}); !gap.IsEmpty() {
+			if err := s.files.Scan(gap, visitFileRow); err != nil {
+				return false, err
+			}
+		}
+		rest.Start = deleted.End
 	}
 	visitMemoryRows(span.End)
 	return more, nil
@@ -145,13 +157,7 @@ func clipSpans(spans []keys.Span, limit keys.Span) (parts []keys.Span) {
 		spans = []keys.Span{tablefile.RowSpan}
 	}
 	for _, span := range spans {
-		if bytes.Compare(limit.Start, span.Start) > 0 {
-			span.Start = limit.Start
-		}
-		if bytes.Compare(limit.End, span.End) < 0 {
-			span.End = limit.End
-		}
-		if bytes.Compare(span.Start, span.End) < 0 {
+		if span = span.Intersect(limit); !span.IsEmpty() {
 			parts = append(parts, span)
 		}
 	}

@@ -135,20 +135,25 @@ func (s *Store) DurableIndex() ids.Index {
 func (s *Store) Apply(effects []byte, mark Mark) error {
 	prefetch.Bytes(effects[:min(len(effects), maxPrefetchedEffectBytes)])
 	var reservedKey []byte
+	var spanErr error
 	err := RangeEffects(effects, func(key, value []byte) {
 		s.sampler.observeRow(key, value)
 		if key[0] >= tablefile.RowSpan.End[0] {
 			reservedKey = key
 		}
+	}, func(span keys.Span) {
+		if !keys.Range(recordSpan).Covers(keys.Range(span)) {
+			spanErr = fmt.Errorf("effect deletes %q, which is not a span of records", span)
+		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, spanErr); err != nil {
 		return err
 	}
 	if reservedKey != nil {
 		return fmt.Errorf("effect has key %q, which is not below the state key", reservedKey)
 	}
 
-	_ = RangeEffects(effects, s.buffer.Put) // validated above
+	_ = RangeEffects(effects, s.buffer.Put, s.buffer.DeleteSpan) // validated above
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mark = mark

@@ -50,7 +50,7 @@ func formatLines(value string, keys ...string) string {
 func TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport(t *testing.T) {
 	for cut, checkpoint := range map[string]string{"link": filepath.Join(t.TempDir(), "checkpoint"), "copy": ""} {
 		cluster := startCluster(t, 3, "m")
-		store, input := connect(t, cluster.Endpoints()...), formatLines("held", "a", "h", "n", "t")
+		store, input := connect(t, cluster.Endpoints()...), formatLines("held", "a", "c", "g", "h", "n", "t")
 		ctx, cancel := context.WithCancel(t.Context())
 		_, err := backup.Import(ctx, killedImportStore{store, "m", make(chan struct{}), cancel}, strings.NewReader(input),
 			backup.ImportOptions{CheckpointPath: checkpoint}, new(backup.Progress))
@@ -59,11 +59,12 @@ func TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport(t *
 		splitAt(t, cluster, "s")
 		harness.RunOn(t, cluster, "import", writeFile(t, formatLines("paid", "b", "i", "o", "u"))).RequireSuccess(t)
 		require.NoError(t, store.Delete(t.Context(), "h", client.IfPresent()))
+		harness.RunOn(t, cluster, "delete", "--start", "c", "--end", "h").RequireSuccess(t)
 
 		if resumed := harness.RunOn(t, cluster, "import", writeFile(t, input), "--checkpoint", checkpoint); checkpoint != "" {
 			resumed.RequireSuccess(t)
 		} else {
-			resumed.RequireFailure(t, exitConflict, "did not write 1 records")
+			resumed.RequireFailure(t, exitConflict, "did not write 3 records")
 		}
 		var keys []string
 		for _, record := range scanAll(t, store) {
@@ -71,7 +72,7 @@ func TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport(t *
 		}
 		require.Equal(t, []string{"a", "b", "i", "n", "o", "t", "u"}, keys)
 		harness.RunOn(t, cluster, "import", writeFile(t, input), "--restart").RequireSuccess(t)
-		require.Len(t, scanAll(t, store), 8)
+		require.Len(t, scanAll(t, store), 10)
 	}
 }
 

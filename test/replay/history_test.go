@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -132,6 +133,9 @@ func (o *observation) addRecord(record client.Record) {
 }
 
 func (s *clusterState) addRecord(record client.Record) {
+	if strings.HasPrefix(record.Key, rangeKeyPrefix) {
+		return
+	}
 	if partition, kind, number := parseKey(record.Key); kind != 'm' {
 		s.partitions[partition].addRecord(record)
 	} else if s.markerVersions != nil {

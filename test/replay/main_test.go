@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/rangehistory"
 )
 
 var (
@@ -45,6 +47,7 @@ type run struct {
 	lastWriteID, childCount atomic.Int64
 	histories               [partitionCount]partitionHistory
 	backups                 []*clusterState
+	rangeHistory            rangehistory.History
 
 	mutex       sync.Mutex
 	eventCounts map[string]int
@@ -123,13 +126,15 @@ func (r *run) logEvent(name string, detail any) {
 }
 
 func (r *run) recordAndCheck(injectFault func()) {
-	steps := []func(){injectFault, r.runCommand, r.runCommand, r.takeBackup}
+	steps := []func(){injectFault, r.runCommand, r.runCommand, r.takeBackup, r.splitRangePartitions}
 	for range workerCount {
 		steps = append(steps, func() {
 			r.sendRequest()
 			time.Sleep(rand.N(20 * time.Millisecond))
 		})
 	}
+	r.rangeHistory.Partitions = listRangePartitions()
+	steps = append(steps, slices.Repeat([]func(){r.runRangeOperation}, rangeWorkerCount)...)
 	runParallel(len(steps), func(index int) {
 		for time.Since(r.start) < *duration && !r.t.Failed() {
 			steps[index]()
@@ -164,6 +169,9 @@ func (r *run) checkHistories(final *clusterState) {
 			}
 		}
 	}
+	var err error
+	r.eventCounts["range delete"], err = r.rangeHistory.Check()
+	assert.NoError(r.t, err)
 	r.t.Logf("counts of %s: %v", r.t.Name(), r.eventCounts)
 	for _, violation := range violations[:min(len(violations), 20)] {
 		r.t.Errorf("one of %d violations: %s", len(violations), violation)

@@ -78,7 +78,9 @@ func TestRolesOnRunningCluster(t *testing.T) {
 	certs := createCerts(t)
 	cluster := harness.StartCluster(t, localcluster.Options{CertsDirectory: string(certs)})
 
+	certs.runAs(t, cluster, "read-write", "delete", "--prefix", "seat").RequireSuccess(t)
 	certs.runAs(t, cluster, "read-write", "put", "seat", "held").RequireSuccess(t)
+	certs.runAs(t, cluster, "read-only", "delete", "--prefix", "seat").RequireFailure(t, 10, "read-only")
 	require.Contains(t, certs.runAs(t, cluster, "read-only", "get", "seat").RequireSuccess(t), "held")
 	certs.runAs(t, cluster, "read-only", "delete", "seat").RequireFailure(t, exitPermissionDenied, "requires role read-write")
 	certs.runAs(t, cluster, "read-write", "shard", "split", "2", "--at", "m").RequireFailure(t,

@@ -178,7 +178,7 @@ func (c *Cluster) checkBackupWrites(backup *Backup, final map[string]*pb.Record)
 		isIncluded[getWriteVersion(marker)] = true
 	}
 	for _, key := range slices.Sorted(maps.Keys(backup.Records)) {
-		if record := backup.Records[key]; !isIncluded[getWriteVersion(record)] && !isTxnKey(record.Key) {
+		if record := backup.Records[key]; !isIncluded[getWriteVersion(record)] && !isTxnKey(record.Key) && !isRangeKey(record.Key) {
 			c.Failf("a backup holds {%v} without the rest of its transaction", record)
 		}
 	}

@@ -29,6 +29,7 @@ type Report struct {
 	// VerificationCount is the number of replicas that compared children with their parent.
 	VerificationCount int
 	BackupCount       int
+	RangeDeleteCount  int
 }
 
 // Check ends the workload and all faults, and fails the test unless the cluster
@@ -61,6 +62,9 @@ func (c *Cluster) Check() Report {
 	c.checkBackups(final)
 	c.History.checkLinearizability(final)
 	c.monitor.checkOwners(summary, final)
+	var err error
+	report.RangeDeleteCount, err = c.rangeHistory.Check()
+	c.requireNoError(err, "check range deletes")
 	c.RunFor(0)
 
 	for _, split := range summary.splits {

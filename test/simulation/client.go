@@ -106,7 +106,7 @@ func (client *Client) startCall(selection nodeselect.Call, timeout time.Duration
 	c, request := client.cluster, selection.Request
 	k := &call{client: client, request: request, selection: selection, state: retry.State{IsWrite: request.IsWrite()}, done: done}
 	if k.timeout, k.deadline = timeout, c.Elapsed()+timeout; request.IsWrite() {
-		k.request.Txn.WriteId = client.NewWriteID(timeout)
+		k.request.SetWriteID(client.NewWriteID(timeout))
 	}
 	c.openRequestCount++
 	c.After(timeout, func() { k.finish(k.state.Abort("timeout")) })
@@ -157,8 +157,8 @@ func (k *call) sendToAnyMachine() {
 func (k *call) transmit(target *Machine, receive func(response *pb.Response, isCurrent bool)) {
 	c, request := k.client.cluster, k.request.CloneVT()
 	if inDoubt := k.state.BeginAttempt(); request.IsWrite() {
-		request.Txn.WriteId.SentMicros = int64(c.Now())
-		request.Txn.WriteId.InDoubt, request.Txn.WriteId.Watermark = inDoubt, k.client.window.GetWatermark()
+		request.WriteID().SentMicros = int64(c.Now())
+		request.WriteID().InDoubt, request.WriteID().Watermark = inDoubt, k.client.window.GetWatermark()
 	}
 	k.attemptNumber++
 	attemptNumber := k.attemptNumber
@@ -229,7 +229,7 @@ func (k *call) finish(response *pb.Response) {
 		return
 	}
 	if k.done = nil; k.request.IsWrite() {
-		k.client.window.FinishWrite(k.request.Txn.WriteId.Sequence)
+		k.client.window.FinishWrite(k.request.WriteID().Sequence)
 	}
 	k.forgetAttempt()
 	k.client.cluster.openRequestCount--

@@ -16,6 +16,7 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/test/rangehistory"
 )
 
 const (
@@ -75,6 +76,7 @@ type Cluster struct {
 	isQuiescing bool
 	// Until these times the workload is faster, or stops so that shards quiesce.
 	surgeUntil, idleUntil time.Duration
+	rangeHistory          rangehistory.History
 	openRequestCount      int
 	hasLostStore          bool
 	splitIDs              []uint64 // of the splits that commands began

@@ -174,7 +174,7 @@ func (m *monitor) summarizeEntry(summary logSummary, shardID ids.ShardID, logged
 			if key := keys.UserKey(storeKey); (keys.Range{}).RecordSpan().Contains(storeKey) && isMarker(key) {
 				summary.owners[string(key)] = append(summary.owners[string(key)], shardID)
 			}
-		})
+		}, func(keys.Span) {})
 	}), "decode effects")
 
 	control := &statepb.Control{}

@@ -89,6 +89,7 @@ func drawOptions(seed uint64) Options {
 func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	c := NewCluster(t, drawOptions(seed))
 	c.StartWorkload()
+	c.StartRangeWorkload()
 	c.scheduleUpgrades(faultDuration)
 	injectRandomFaults(c)
 	return c, healAndCheck(t, c)

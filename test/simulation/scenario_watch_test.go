@@ -276,6 +276,7 @@ func TestRandomFaultsWithWatchers(t *testing.T) {
 			if c.StartWorkload(); hasTransactions {
 				c.StartTxnWorkload()
 			}
+			c.StartRangeWorkload()
 			var watchers []*Watcher
 			for count := range 8 {
 				request := &pb.WatchRequest{IncludeExisting: count%2 == 0}

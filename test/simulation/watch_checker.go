@@ -33,13 +33,30 @@ func (m *monitor) listChanges(within keys.Range) map[string][]loggedChange {
 			m.cluster.requireNoError(err, "decode entry")
 			events, err := command.Entry.AppendEvents(nil, within)
 			m.cluster.requireNoError(err, "decode events")
-			for _, event := range events {
+			for _, event := range divideEvents(events) {
 				partition := string(keys.Partition(event.Record.Key))
 				changes[partition] = append(changes[partition], loggedChange{event, index, command.Entry.LogTime})
 			}
 		}
 	}
 	return changes
+}
+
+// divideEvents replaces the deletion of a range by that of its part in each partition of the range workload.
+func divideEvents(events []*pb.WatchEvent) (divided []*pb.WatchEvent) {
+	for _, event := range events {
+		if event.Kind != pb.WatchEvent_KIND_DELETE_RANGE {
+			divided = append(divided, event)
+			continue
+		}
+		for index := range rangePartitionCount {
+			partition := []byte(formatRangePartition(index))
+			if part := event.Range().Intersect(keys.Range{Start: partition, End: keys.PrefixEnd(partition)}); !part.IsEmpty() {
+				divided = append(divided, pb.NewDeleteRangeEvent(part))
+			}
+		}
+	}
+	return divided
 }
 
 // checkPartition takes the positions of the partition's events in w.Events.
@@ -74,6 +91,12 @@ func (w *Watcher) checkPartition(partition string, received []int, logged []logg
 			c.Failf("{%v} of time %d followed {%v}", event, expected.logTime, previous)
 		case event.Kind != pb.WatchEvent_KIND_EXPIRE && hasExpired(previous, expected.logTime) && !w.MayMeetLocks:
 			c.Failf("{%v} hid the expiry of {%v}", event, previous)
+		case event.Kind == pb.WatchEvent_KIND_DELETE_RANGE:
+			for _, record := range records {
+				if event.Range().Contains(record.Key) && hasExpired(record, expected.logTime) {
+					c.Failf("{%v} hid the expiry of {%v}", event, record)
+				}
+			}
 		}
 		applyEvent(records, event)
 	}
@@ -104,6 +127,10 @@ func (w *Watcher) checkExisting(existing map[string]*pb.Record, earlier []logged
 
 // applyEvent leaves a record of version zero for an absent key.
 func applyEvent(records map[string]*pb.Record, event *pb.WatchEvent) {
+	if event.Kind == pb.WatchEvent_KIND_DELETE_RANGE {
+		maps.DeleteFunc(records, func(key string, _ *pb.Record) bool { return event.Range().Contains([]byte(key)) })
+		return
+	}
 	if records[string(event.Record.Key)] = event.Record; event.Kind == pb.WatchEvent_KIND_EXPIRE {
 		records[string(event.Record.Key)] = &pb.Record{Key: event.Record.Key}
 	}

@@ -122,7 +122,7 @@ func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 func (w *Watcher) recordResponse(response *pb.WatchResponse) {
 	w.stepCount++
 	w.timeoutCount = 0
-	for _, event := range response.Events {
+	for _, event := range divideEvents(response.Events) {
 		w.Events, w.marks, w.responseNumbers = append(w.Events, event), append(w.marks, w.CompleteBefore), append(w.responseNumbers, w.stepCount)
 	}
 	if response.Established && !w.IsEstablished {

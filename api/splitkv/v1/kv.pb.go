@@ -301,7 +301,7 @@ func (x TxnPhase_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnPhase_Kind.Descriptor instead.
 func (TxnPhase_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type TxnResolution_Kind int32
@@ -356,7 +356,7 @@ func (x TxnResolution_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnResolution_Kind.Descriptor instead.
 func (TxnResolution_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Failure_Reason int32
@@ -425,7 +425,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type LoadMarkRequest_Action int32
@@ -487,7 +487,7 @@ func (x LoadMarkRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadMarkRequest_Action.Descriptor instead.
 func (LoadMarkRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Replica_Role int32
@@ -544,7 +544,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Record struct {
@@ -1397,6 +1397,96 @@ func (x *DeleteRequest) GetWriteId() *WriteID {
 	return nil
 }
 
+// DeleteRangeRequest deletes the records in [start, end).
+type DeleteRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Lets end be empty, which means no upper bound.
+	AllowUnbounded bool `protobuf:"varint,3,opt,name=allow_unbounded,json=allowUnbounded,proto3" json:"allow_unbounded,omitempty"`
+	// For 10 minutes, a repeat deletes only the parts that no earlier attempt has deleted.
+	// The key's scope is the partition of start. It is required on a stream.
+	IdempotencyKey []byte `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// One ID may serve a request and all its remainders.
+	WriteId *WriteID `protobuf:"bytes,5,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// Only in Response.remainder.
+	IsRemainder   bool `protobuf:"varint,6,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRangeRequest) Reset() {
+	*x = DeleteRangeRequest{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeRequest) ProtoMessage() {}
+
+func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRangeRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeleteRangeRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetAllowUnbounded() bool {
+	if x != nil {
+		return x.AllowUnbounded
+	}
+	return false
+}
+
+func (x *DeleteRangeRequest) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetIsRemainder() bool {
+	if x != nil {
+		return x.IsRemainder
+	}
+	return false
+}
+
 type IncrementRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1412,7 +1502,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1514,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1527,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1507,7 +1597,7 @@ type TxnRequest struct {
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[13]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1609,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[13]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1622,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TxnRequest) GetConditions() []*Condition {
@@ -1588,7 +1678,7 @@ type TxnAttempt struct {
 
 func (x *TxnAttempt) Reset() {
 	*x = TxnAttempt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1690,7 @@ func (x *TxnAttempt) String() string {
 func (*TxnAttempt) ProtoMessage() {}
 
 func (x *TxnAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1703,7 @@ func (x *TxnAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnAttempt.ProtoReflect.Descriptor instead.
 func (*TxnAttempt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TxnAttempt) GetIdHigh() uint64 {
@@ -1677,7 +1767,7 @@ type TxnPhase struct {
 
 func (x *TxnPhase) Reset() {
 	*x = TxnPhase{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1779,7 @@ func (x *TxnPhase) String() string {
 func (*TxnPhase) ProtoMessage() {}
 
 func (x *TxnPhase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1792,7 @@ func (x *TxnPhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnPhase.ProtoReflect.Descriptor instead.
 func (*TxnPhase) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TxnPhase) GetKind() TxnPhase_Kind {
@@ -1788,7 +1878,7 @@ type TxnParticipant struct {
 
 func (x *TxnParticipant) Reset() {
 	*x = TxnParticipant{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1890,7 @@ func (x *TxnParticipant) String() string {
 func (*TxnParticipant) ProtoMessage() {}
 
 func (x *TxnParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1903,7 @@ func (x *TxnParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnParticipant.ProtoReflect.Descriptor instead.
 func (*TxnParticipant) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TxnParticipant) GetKey() []byte {
@@ -1840,7 +1930,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1942,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1955,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockHolder) GetAttempt() *TxnAttempt {
@@ -1896,7 +1986,7 @@ type TxnResolution struct {
 
 func (x *TxnResolution) Reset() {
 	*x = TxnResolution{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1998,7 @@ func (x *TxnResolution) String() string {
 func (*TxnResolution) ProtoMessage() {}
 
 func (x *TxnResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2011,7 @@ func (x *TxnResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResolution.ProtoReflect.Descriptor instead.
 func (*TxnResolution) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TxnResolution) GetKind() TxnResolution_Kind {
@@ -1977,7 +2067,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2079,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2092,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2082,7 +2172,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2184,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2197,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -2184,7 +2274,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2286,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2299,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoadRequest) GetRecords() []*Record {
@@ -2283,7 +2373,7 @@ type LoadMarkRequest struct {
 
 func (x *LoadMarkRequest) Reset() {
 	*x = LoadMarkRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2385,7 @@ func (x *LoadMarkRequest) String() string {
 func (*LoadMarkRequest) ProtoMessage() {}
 
 func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2398,7 @@ func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMarkRequest.ProtoReflect.Descriptor instead.
 func (*LoadMarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoadMarkRequest) GetAction() LoadMarkRequest_Action {
@@ -2374,7 +2464,7 @@ type LoadMark struct {
 
 func (x *LoadMark) Reset() {
 	*x = LoadMark{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2476,7 @@ func (x *LoadMark) String() string {
 func (*LoadMark) ProtoMessage() {}
 
 func (x *LoadMark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2489,7 @@ func (x *LoadMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMark.ProtoReflect.Descriptor instead.
 func (*LoadMark) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoadMark) GetGeneration() uint64 {
@@ -2470,7 +2560,7 @@ type LoadSession struct {
 
 func (x *LoadSession) Reset() {
 	*x = LoadSession{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2572,7 @@ func (x *LoadSession) String() string {
 func (*LoadSession) ProtoMessage() {}
 
 func (x *LoadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2585,7 @@ func (x *LoadSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
 func (*LoadSession) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoadSession) GetId() []byte {
@@ -2552,7 +2642,7 @@ type LoadSessionStatus struct {
 
 func (x *LoadSessionStatus) Reset() {
 	*x = LoadSessionStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2654,7 @@ func (x *LoadSessionStatus) String() string {
 func (*LoadSessionStatus) ProtoMessage() {}
 
 func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2667,7 @@ func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
 func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadSessionStatus) GetShardStart() []byte {
@@ -2617,7 +2707,7 @@ type LoadReceipt struct {
 
 func (x *LoadReceipt) Reset() {
 	*x = LoadReceipt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2719,7 @@ func (x *LoadReceipt) String() string {
 func (*LoadReceipt) ProtoMessage() {}
 
 func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2732,7 @@ func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
 func (*LoadReceipt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadReceipt) GetVersion() uint64 {
@@ -2687,7 +2777,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2789,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2802,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -2751,10 +2841,11 @@ type Request struct {
 	// Chosen by the caller and copied to the response.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Exactly one of the following is set.
-	Txn  *TxnRequest      `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
-	Get  *BatchGetRequest `protobuf:"bytes,3,opt,name=get,proto3" json:"get,omitempty"`
-	Scan *ScanRequest     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
-	Load *LoadRequest     `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
+	Txn         *TxnRequest         `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
+	Get         *BatchGetRequest    `protobuf:"bytes,3,opt,name=get,proto3" json:"get,omitempty"`
+	Scan        *ScanRequest        `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	Load        *LoadRequest        `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
+	DeleteRange *DeleteRangeRequest `protobuf:"bytes,180,opt,name=delete_range,json=deleteRange,proto3" json:"delete_range,omitempty"`
 	// Only between nodes.
 	Resolution *TxnResolution `protobuf:"bytes,50,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Answered in Response.routes from the receiving node's cache, at most 1024 at a time.
@@ -2775,7 +2866,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2878,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2891,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Request) GetId() uint64 {
@@ -2834,6 +2925,13 @@ func (x *Request) GetScan() *ScanRequest {
 func (x *Request) GetLoad() *LoadRequest {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *Request) GetDeleteRange() *DeleteRangeRequest {
+	if x != nil {
+		return x.DeleteRange
 	}
 	return nil
 }
@@ -2907,6 +3005,8 @@ type Response struct {
 	Session *LoadSessionStatus `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
 	// Load with a mark: that mark after the request. Its generation is zero if it is absent.
 	Mark *LoadMark `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Range delete: the request to send next, unless the range has ended.
+	Remainder *DeleteRangeRequest `protobuf:"bytes,180,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
 	Routes []*Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Set when the leader's advice differs from the request's relay_advice_id.
@@ -2927,7 +3027,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3039,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3052,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3060,6 +3160,13 @@ func (x *Response) GetMark() *LoadMark {
 	return nil
 }
 
+func (x *Response) GetRemainder() *DeleteRangeRequest {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
+}
+
 func (x *Response) GetRoutes() []*Route {
 	if x != nil {
 		return x.Routes
@@ -3122,7 +3229,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3241,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3254,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -3176,7 +3283,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3295,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3308,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -3238,7 +3345,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3357,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3370,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -3298,7 +3405,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3417,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3430,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -3376,7 +3483,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3495,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3508,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -3456,7 +3563,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3575,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3588,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -3540,7 +3647,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3659,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3672,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -3608,7 +3715,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3727,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3740,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -3669,7 +3776,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3788,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3801,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -3805,7 +3912,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x123\n" +
 	"\tcondition\x18\x02 \x01(\v2\x15.splitkv.v1.ConditionR\tcondition\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xe8\x01\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xe1\x01\n" +
+	"\x12DeleteRangeRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
+	"\x0fallow_unbounded\x18\x03 \x01(\bR\x0eallowUnbounded\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\fR\x0eidempotencyKey\x12.\n" +
+	"\bwrite_id\x18\x05 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12!\n" +
+	"\fis_remainder\x18\x06 \x01(\bR\visRemainder\"\xe8\x01\n" +
 	"\x10IncrementRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x12R\x05delta\x12\x15\n" +
@@ -3951,13 +4065,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xd0\x03\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\x94\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
 	"\x03get\x18\x03 \x01(\v2\x1b.splitkv.v1.BatchGetRequestR\x03get\x12+\n" +
 	"\x04scan\x18\x04 \x01(\v2\x17.splitkv.v1.ScanRequestR\x04scan\x12+\n" +
-	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x129\n" +
+	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x12B\n" +
+	"\fdelete_range\x18\xb4\x01 \x01(\v2\x1e.splitkv.v1.DeleteRangeRequestR\vdeleteRange\x129\n" +
 	"\n" +
 	"resolution\x182 \x01(\v2\x19.splitkv.v1.TxnResolutionR\n" +
 	"resolution\x12;\n" +
@@ -3969,7 +4084,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
 	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\x12\x1f\n" +
 	"\vvia_gateway\x18( \x01(\bR\n" +
-	"viaGateway\"\x84\a\n" +
+	"viaGateway\"\xc3\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -3987,7 +4102,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12/\n" +
 	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x127\n" +
 	"\asession\x18\x16 \x01(\v2\x1d.splitkv.v1.LoadSessionStatusR\asession\x12(\n" +
-	"\x04mark\x18P \x01(\v2\x14.splitkv.v1.LoadMarkR\x04mark\x12)\n" +
+	"\x04mark\x18P \x01(\v2\x14.splitkv.v1.LoadMarkR\x04mark\x12=\n" +
+	"\tremainder\x18\xb4\x01 \x01(\v2\x1e.splitkv.v1.DeleteRangeRequestR\tremainder\x12)\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
@@ -4058,13 +4174,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_CONFLICT\x10\x02\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_UNKNOWN\x10\x042\xc5\x04\n" +
+	"\x0fOUTCOME_UNKNOWN\x10\x042\x8f\x05\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.splitkv.v1.GetRequest\x1a\x17.splitkv.v1.GetResponse\x12E\n" +
 	"\bBatchGet\x12\x1b.splitkv.v1.BatchGetRequest\x1a\x1c.splitkv.v1.BatchGetResponse\x129\n" +
 	"\x04Scan\x12\x17.splitkv.v1.ScanRequest\x1a\x18.splitkv.v1.ScanResponse\x128\n" +
 	"\x03Put\x12\x16.splitkv.v1.PutRequest\x1a\x19.splitkv.v1.WriteResponse\x12>\n" +
-	"\x06Delete\x12\x19.splitkv.v1.DeleteRequest\x1a\x19.splitkv.v1.WriteResponse\x12D\n" +
+	"\x06Delete\x12\x19.splitkv.v1.DeleteRequest\x1a\x19.splitkv.v1.WriteResponse\x12H\n" +
+	"\vDeleteRange\x12\x1e.splitkv.v1.DeleteRangeRequest\x1a\x19.splitkv.v1.WriteResponse\x12D\n" +
 	"\tIncrement\x12\x1c.splitkv.v1.IncrementRequest\x1a\x19.splitkv.v1.WriteResponse\x128\n" +
 	"\x03Txn\x12\x16.splitkv.v1.TxnRequest\x1a\x19.splitkv.v1.WriteResponse\x12H\n" +
 	"\tGetRoutes\x12\x1c.splitkv.v1.GetRoutesRequest\x1a\x1d.splitkv.v1.GetRoutesResponse\x12A\n" +
@@ -4083,7 +4200,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnState)(0),               // 0: splitkv.v1.TxnState
 	(Outcome)(0),                // 1: splitkv.v1.Outcome
@@ -4106,33 +4223,34 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*WriteID)(nil),             // 18: splitkv.v1.WriteID
 	(*PutRequest)(nil),          // 19: splitkv.v1.PutRequest
 	(*DeleteRequest)(nil),       // 20: splitkv.v1.DeleteRequest
-	(*IncrementRequest)(nil),    // 21: splitkv.v1.IncrementRequest
-	(*TxnRequest)(nil),          // 22: splitkv.v1.TxnRequest
-	(*TxnAttempt)(nil),          // 23: splitkv.v1.TxnAttempt
-	(*TxnPhase)(nil),            // 24: splitkv.v1.TxnPhase
-	(*TxnParticipant)(nil),      // 25: splitkv.v1.TxnParticipant
-	(*LockHolder)(nil),          // 26: splitkv.v1.LockHolder
-	(*TxnResolution)(nil),       // 27: splitkv.v1.TxnResolution
-	(*Failure)(nil),             // 28: splitkv.v1.Failure
-	(*WriteResponse)(nil),       // 29: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),         // 30: splitkv.v1.LoadRequest
-	(*LoadMarkRequest)(nil),     // 31: splitkv.v1.LoadMarkRequest
-	(*LoadMark)(nil),            // 32: splitkv.v1.LoadMark
-	(*LoadSession)(nil),         // 33: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil),   // 34: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),         // 35: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil),   // 36: splitkv.v1.IdempotencyResult
-	(*Request)(nil),             // 37: splitkv.v1.Request
-	(*Response)(nil),            // 38: splitkv.v1.Response
-	(*RelayAdvice)(nil),         // 39: splitkv.v1.RelayAdvice
-	(*Relay)(nil),               // 40: splitkv.v1.Relay
-	(*RequestBatch)(nil),        // 41: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),       // 42: splitkv.v1.ResponseBatch
-	(*Replica)(nil),             // 43: splitkv.v1.Replica
-	(*Shard)(nil),               // 44: splitkv.v1.Shard
-	(*Route)(nil),               // 45: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),    // 46: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),   // 47: splitkv.v1.GetRoutesResponse
+	(*DeleteRangeRequest)(nil),  // 21: splitkv.v1.DeleteRangeRequest
+	(*IncrementRequest)(nil),    // 22: splitkv.v1.IncrementRequest
+	(*TxnRequest)(nil),          // 23: splitkv.v1.TxnRequest
+	(*TxnAttempt)(nil),          // 24: splitkv.v1.TxnAttempt
+	(*TxnPhase)(nil),            // 25: splitkv.v1.TxnPhase
+	(*TxnParticipant)(nil),      // 26: splitkv.v1.TxnParticipant
+	(*LockHolder)(nil),          // 27: splitkv.v1.LockHolder
+	(*TxnResolution)(nil),       // 28: splitkv.v1.TxnResolution
+	(*Failure)(nil),             // 29: splitkv.v1.Failure
+	(*WriteResponse)(nil),       // 30: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),         // 31: splitkv.v1.LoadRequest
+	(*LoadMarkRequest)(nil),     // 32: splitkv.v1.LoadMarkRequest
+	(*LoadMark)(nil),            // 33: splitkv.v1.LoadMark
+	(*LoadSession)(nil),         // 34: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil),   // 35: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),         // 36: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil),   // 37: splitkv.v1.IdempotencyResult
+	(*Request)(nil),             // 38: splitkv.v1.Request
+	(*Response)(nil),            // 39: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 40: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 41: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 42: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 43: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 44: splitkv.v1.Replica
+	(*Shard)(nil),               // 45: splitkv.v1.Shard
+	(*Route)(nil),               // 46: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 47: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 48: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	9,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -4144,80 +4262,85 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	18, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
 	16, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
 	18, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
-	18, // 9: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
-	16, // 10: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
-	17, // 11: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
-	18, // 12: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
-	24, // 13: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
-	4,  // 14: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
-	23, // 15: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
-	25, // 16: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	38, // 17: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
-	23, // 18: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
-	25, // 19: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
-	5,  // 20: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
-	23, // 21: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
-	25, // 22: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
-	6,  // 23: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
-	26, // 24: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
-	1,  // 25: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	9,  // 26: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	28, // 27: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	9,  // 28: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
-	9,  // 29: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	18, // 30: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	9,  // 31: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	36, // 32: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	33, // 33: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	31, // 34: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
-	7,  // 35: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
-	35, // 36: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	22, // 37: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	12, // 38: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	14, // 39: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	30, // 40: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	27, // 41: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	46, // 42: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	1,  // 43: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	9,  // 44: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	28, // 45: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	9,  // 46: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	34, // 47: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	32, // 48: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	45, // 49: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	39, // 50: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 51: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	25, // 52: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	40, // 53: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	37, // 54: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	38, // 55: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	8,  // 56: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	43, // 57: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	44, // 58: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	45, // 59: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	10, // 60: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	12, // 61: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	14, // 62: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	19, // 63: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	20, // 64: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	21, // 65: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	22, // 66: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	46, // 67: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	41, // 68: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	11, // 69: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	13, // 70: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	15, // 71: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	29, // 72: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	29, // 73: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	29, // 74: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	29, // 75: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	47, // 76: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	42, // 77: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	69, // [69:78] is the sub-list for method output_type
-	60, // [60:69] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	18, // 9: splitkv.v1.DeleteRangeRequest.write_id:type_name -> splitkv.v1.WriteID
+	18, // 10: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
+	16, // 11: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
+	17, // 12: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
+	18, // 13: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
+	25, // 14: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
+	4,  // 15: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
+	24, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
+	26, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
+	39, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	24, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
+	26, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
+	5,  // 21: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
+	24, // 22: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
+	26, // 23: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
+	6,  // 24: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
+	27, // 25: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
+	1,  // 26: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
+	9,  // 27: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	29, // 28: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	9,  // 29: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	9,  // 30: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	18, // 31: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	9,  // 32: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	37, // 33: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	34, // 34: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	32, // 35: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
+	7,  // 36: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
+	36, // 37: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	23, // 38: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	12, // 39: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	14, // 40: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	31, // 41: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	21, // 42: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	28, // 43: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	47, // 44: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	1,  // 45: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	9,  // 46: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	29, // 47: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	9,  // 48: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	35, // 49: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	33, // 50: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	21, // 51: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	46, // 52: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	40, // 53: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 54: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	26, // 55: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	41, // 56: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	38, // 57: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	39, // 58: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	8,  // 59: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	44, // 60: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	45, // 61: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	46, // 62: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	10, // 63: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	12, // 64: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	14, // 65: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	19, // 66: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	20, // 67: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	21, // 68: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	22, // 69: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	23, // 70: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	47, // 71: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	42, // 72: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	11, // 73: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	13, // 74: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	15, // 75: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	30, // 76: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	30, // 77: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	30, // 78: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	30, // 79: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	30, // 80: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	48, // 81: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	43, // 82: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	73, // [73:83] is the sub-list for method output_type
+	63, // [63:73] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -4226,14 +4349,14 @@ func file_api_splitkv_v1_kv_proto_init() {
 		return
 	}
 	file_api_splitkv_v1_kv_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_splitkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_splitkv_v1_kv_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

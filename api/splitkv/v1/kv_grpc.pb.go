@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName       = "/splitkv.v1.KV/Get"
-	KV_BatchGet_FullMethodName  = "/splitkv.v1.KV/BatchGet"
-	KV_Scan_FullMethodName      = "/splitkv.v1.KV/Scan"
-	KV_Put_FullMethodName       = "/splitkv.v1.KV/Put"
-	KV_Delete_FullMethodName    = "/splitkv.v1.KV/Delete"
-	KV_Increment_FullMethodName = "/splitkv.v1.KV/Increment"
-	KV_Txn_FullMethodName       = "/splitkv.v1.KV/Txn"
-	KV_GetRoutes_FullMethodName = "/splitkv.v1.KV/GetRoutes"
-	KV_Stream_FullMethodName    = "/splitkv.v1.KV/Stream"
+	KV_Get_FullMethodName         = "/splitkv.v1.KV/Get"
+	KV_BatchGet_FullMethodName    = "/splitkv.v1.KV/BatchGet"
+	KV_Scan_FullMethodName        = "/splitkv.v1.KV/Scan"
+	KV_Put_FullMethodName         = "/splitkv.v1.KV/Put"
+	KV_Delete_FullMethodName      = "/splitkv.v1.KV/Delete"
+	KV_DeleteRange_FullMethodName = "/splitkv.v1.KV/DeleteRange"
+	KV_Increment_FullMethodName   = "/splitkv.v1.KV/Increment"
+	KV_Txn_FullMethodName         = "/splitkv.v1.KV/Txn"
+	KV_GetRoutes_FullMethodName   = "/splitkv.v1.KV/GetRoutes"
+	KV_Stream_FullMethodName      = "/splitkv.v1.KV/Stream"
 )
 
 // KVClient is the client API for KV service.
@@ -45,6 +46,9 @@ type KVClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// DeleteRange is atomic in each shard, but not across shards. After an unknown outcome, it may have
+	// deleted a first part of the range; repeat it with the same idempotency_key or write_id to delete the rest.
+	DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// GetRoutes answers from the node's cache, so a route may be stale.
@@ -111,6 +115,16 @@ func (c *kVClient) Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *kVClient) DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, KV_DeleteRange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -169,6 +183,9 @@ type KVServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
+	// DeleteRange is atomic in each shard, but not across shards. After an unknown outcome, it may have
+	// deleted a first part of the range; repeat it with the same idempotency_key or write_id to delete the rest.
+	DeleteRange(context.Context, *DeleteRangeRequest) (*WriteResponse, error)
 	Increment(context.Context, *IncrementRequest) (*WriteResponse, error)
 	Txn(context.Context, *TxnRequest) (*WriteResponse, error)
 	// GetRoutes answers from the node's cache, so a route may be stale.
@@ -199,6 +216,9 @@ func (UnimplementedKVServer) Put(context.Context, *PutRequest) (*WriteResponse, 
 }
 func (UnimplementedKVServer) Delete(context.Context, *DeleteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
+}
+func (UnimplementedKVServer) DeleteRange(context.Context, *DeleteRangeRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteRange not implemented")
 }
 func (UnimplementedKVServer) Increment(context.Context, *IncrementRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Increment not implemented")
@@ -323,6 +343,24 @@ func _KV_Delete_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_DeleteRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteRangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).DeleteRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_DeleteRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).DeleteRange(ctx, req.(*DeleteRangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Increment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(IncrementRequest)
 	if err := dec(in); err != nil {
@@ -410,6 +448,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Delete",
 			Handler:    _KV_Delete_Handler,
+		},
+		{
+			MethodName: "DeleteRange",
+			Handler:    _KV_DeleteRange_Handler,
 		},
 		{
 			MethodName: "Increment",

@@ -5,6 +5,9 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // RequestKind is one row of the table of the operations that a Request can carry.
@@ -21,6 +24,8 @@ type RequestKind struct {
 	ReadsRange bool
 	// BypassesAdmission says that the operation, a write, finishes work that has been admitted. It needs no credit, and no queue refuses it.
 	BypassesAdmission bool
+	// Feature, if set, must be allowed before a node passes the operation to another.
+	Feature ids.Feature
 
 	isSet         func(*Request) bool
 	copyOperation func(to, from *Request)
@@ -31,6 +36,7 @@ type RequestKind struct {
 	countElements   func(*Request) ElementCounts
 	estimateBytes   func(*Request) int
 	summarizeWork   func(*Request) WorkSummary
+	getWrittenRange func(*Request) keys.Range
 }
 
 // ElementCounts has the lengths of a request's repeated fields, by the type of their elements.
@@ -91,6 +97,17 @@ var (
 		estimateBytes:   func(r *Request) int { return r.Load.estimateBytes() },
 		summarizeWork:   func(r *Request) WorkSummary { return r.Load.summarizeWork() },
 	}
+	KindDeleteRange = &RequestKind{
+		Name: "delete_range", Field: 180, IsWrite: true, Feature: ids.FeatureRangeDelete,
+		isSet:           func(r *Request) bool { return r.DeleteRange != nil },
+		copyOperation:   func(to, from *Request) { to.DeleteRange = from.DeleteRange },
+		validate:        func(r *Request) error { return r.DeleteRange.validate() },
+		getFirstKey:     func(r *Request) []byte { return r.DeleteRange.Range().Start },
+		getWriteIDField: func(r *Request) **WriteID { return &r.DeleteRange.WriteId },
+		estimateBytes:   func(r *Request) int { return 2 * r.DeleteRange.SizeVT() },
+		getWrittenRange: func(r *Request) keys.Range { return r.DeleteRange.Range() },
+		summarizeWork:   func(*Request) WorkSummary { return WorkSummary{SetsTTL: true, OnlyDeletes: true} },
+	}
 	KindGetRoutes = &RequestKind{
 		Name: "get_routes", Field: 9,
 		isSet:         func(r *Request) bool { return r.GetRoutes != nil },
@@ -113,7 +130,7 @@ var (
 )
 
 // requestKinds has the most frequent kinds first.
-var requestKinds = []*RequestKind{KindTxn, KindGet, KindResolution, KindScan, KindLoad, KindGetRoutes}
+var requestKinds = []*RequestKind{KindTxn, KindGet, KindResolution, KindScan, KindLoad, KindGetRoutes, KindDeleteRange}
 
 // Kind returns the kind of the request's operation.
 func (r *Request) Kind() *RequestKind {
@@ -195,6 +212,11 @@ func (r *Request) EstimateBytes() int { return callOptional(r.Kind().estimateByt
 
 // SummarizeWork returns what admission needs to know of the request, which must be valid.
 func (r *Request) SummarizeWork() WorkSummary { return callOptional(r.Kind().summarizeWork, r) }
+
+// GetWrittenRange returns the range of a write that any lock in it blocks.
+func (r *Request) GetWrittenRange() (_ keys.Range, isRangeWrite bool) {
+	return callOptional(r.Kind().getWrittenRange, r), r.Kind().getWrittenRange != nil
+}
 
 func callOptional[T any](function func(*Request) T, r *Request) (result T) {
 	if function != nil {

@@ -81,11 +81,8 @@ func (r *TxnRequest) validate(isCoordinated bool) error {
 	if count := len(r.Conditions) + len(r.Mutations); count > MaxTxnOperations {
 		return fmt.Errorf("transaction has %d conditions and mutations; the limit is %d", count, MaxTxnOperations)
 	}
-	if len(r.IdempotencyKey) > MaxIdempotencyKeyBytes {
-		return fmt.Errorf("idempotency key is %d bytes; the limit is %d", len(r.IdempotencyKey), MaxIdempotencyKeyBytes)
-	}
-	if bytes.HasPrefix(r.IdempotencyKey, []byte(ReservedIdempotencyKeyPrefix)) {
-		return fmt.Errorf("idempotency key starts with %q, which is reserved", ReservedIdempotencyKeyPrefix)
+	if err := validateIdempotencyKey(r.IdempotencyKey); err != nil {
+		return err
 	}
 	partition := keys.Partition(r.GetFirstKey())
 	size := 0
@@ -117,6 +114,16 @@ func (r *TxnRequest) validate(isCoordinated bool) error {
 		}
 	}
 	return cmp.Or(validateSize(size), validateNoUnknownField("TxnRequest", r.unknownFields))
+}
+
+func validateIdempotencyKey(key []byte) error {
+	if len(key) > MaxIdempotencyKeyBytes {
+		return fmt.Errorf("idempotency key is %d bytes; the limit is %d", len(key), MaxIdempotencyKeyBytes)
+	}
+	if bytes.HasPrefix(key, []byte(ReservedIdempotencyKeyPrefix)) {
+		return fmt.Errorf("idempotency key starts with %q, which is reserved", ReservedIdempotencyKeyPrefix)
+	}
+	return nil
 }
 
 func (c *Condition) validate() error {

@@ -32,23 +32,27 @@ const (
 	WatchEvent_KIND_DELETE WatchEvent_Kind = 3
 	// The record is the one that expired.
 	WatchEvent_KIND_EXPIRE WatchEvent_Kind = 4
+	// Every record from the record's key up to range_end is gone. One range delete may yield several such events.
+	WatchEvent_KIND_DELETE_RANGE WatchEvent_Kind = 180
 )
 
 // Enum value maps for WatchEvent_Kind.
 var (
 	WatchEvent_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_EXISTING",
-		2: "KIND_PUT",
-		3: "KIND_DELETE",
-		4: "KIND_EXPIRE",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_EXISTING",
+		2:   "KIND_PUT",
+		3:   "KIND_DELETE",
+		4:   "KIND_EXPIRE",
+		180: "KIND_DELETE_RANGE",
 	}
 	WatchEvent_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"KIND_EXISTING":    1,
-		"KIND_PUT":         2,
-		"KIND_DELETE":      3,
-		"KIND_EXPIRE":      4,
+		"KIND_UNSPECIFIED":  0,
+		"KIND_EXISTING":     1,
+		"KIND_PUT":          2,
+		"KIND_DELETE":       3,
+		"KIND_EXPIRE":       4,
+		"KIND_DELETE_RANGE": 180,
 	}
 )
 
@@ -223,9 +227,11 @@ func (x *WatchResponse) GetCompleteBeforeMicros() int64 {
 }
 
 type WatchEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          WatchEvent_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.WatchEvent_Kind" json:"kind,omitempty"`
-	Record        *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   WatchEvent_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.WatchEvent_Kind" json:"kind,omitempty"`
+	Record *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// Exclusive; empty means no upper bound.
+	RangeEnd      []byte `protobuf:"bytes,180,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +280,13 @@ func (x *WatchEvent) GetRecord() *Record {
 	return nil
 }
 
+func (x *WatchEvent) GetRangeEnd() []byte {
+	if x != nil {
+		return x.RangeEnd
+	}
+	return nil
+}
+
 var File_api_splitkv_v1_watch_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_watch_proto_rawDesc = "" +
@@ -289,17 +302,19 @@ const file_api_splitkv_v1_watch_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x16.splitkv.v1.WatchEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12 \n" +
 	"\vestablished\x18\x03 \x01(\bR\vestablished\x124\n" +
-	"\x16complete_before_micros\x18\x04 \x01(\x03R\x14completeBeforeMicros\"\xca\x01\n" +
+	"\x16complete_before_micros\x18\x04 \x01(\x03R\x14completeBeforeMicros\"\x80\x02\n" +
 	"\n" +
 	"WatchEvent\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.splitkv.v1.WatchEvent.KindR\x04kind\x12*\n" +
-	"\x06record\x18\x02 \x01(\v2\x12.splitkv.v1.RecordR\x06record\"_\n" +
+	"\x06record\x18\x02 \x01(\v2\x12.splitkv.v1.RecordR\x06record\x12\x1c\n" +
+	"\trange_end\x18\xb4\x01 \x01(\fR\brangeEnd\"w\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_EXISTING\x10\x01\x12\f\n" +
 	"\bKIND_PUT\x10\x02\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x03\x12\x0f\n" +
-	"\vKIND_EXPIRE\x10\x042G\n" +
+	"\vKIND_EXPIRE\x10\x04\x12\x16\n" +
+	"\x11KIND_DELETE_RANGE\x10\xb4\x012G\n" +
 	"\x05Watch\x12>\n" +
 	"\x05Watch\x12\x18.splitkv.v1.WatchRequest\x1a\x19.splitkv.v1.WatchResponse0\x01B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 

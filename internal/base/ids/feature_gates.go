@@ -38,6 +38,9 @@ const (
 
 	// FeatureSortedImport allows loads with a durable high-water key.
 	FeatureSortedImport = Feature(ClusterVersion3)
+
+	// FeatureRangeDelete allows the effect that deletes a range, and range tombstones in tables.
+	FeatureRangeDelete = Feature(ClusterVersion3)
 )
 
 // Allows reports whether a cluster at version v may use feature.

@@ -24,6 +24,20 @@ func (s Span) Contains(storeKey []byte) bool {
 	return bytes.Compare(storeKey, s.Start) >= 0 && bytes.Compare(storeKey, s.End) < 0
 }
 
+// IsEmpty reports whether s contains no key.
+func (s Span) IsEmpty() bool { return bytes.Compare(s.Start, s.End) >= 0 }
+
+// Intersect returns the keys in both s and other, which may be none.
+func (s Span) Intersect(other Span) Span {
+	if bytes.Compare(other.Start, s.Start) > 0 {
+		s.Start = other.Start
+	}
+	if bytes.Compare(other.End, s.End) < 0 {
+		s.End = other.End
+	}
+	return s
+}
+
 // AppendRecordKey appends the store key of the record with userKey to buffer.
 func AppendRecordKey(buffer, userKey []byte) []byte {
 	return append(append(buffer, recordPrefix), userKey...)
@@ -64,6 +78,9 @@ func (r Range) RecordSpan() Span {
 	}
 	return span
 }
+
+// UserRange is the inverse of RecordSpan. The result aliases s.
+func (s Span) UserRange() Range { return Range{UserKey(s.Start), UserKey(s.End)} }
 
 // IdempotencySpan returns the store keys of the idempotency results in r, whose
 // bounds must be partition boundaries.

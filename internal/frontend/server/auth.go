@@ -40,11 +40,12 @@ var accessTable = map[string]access{
 	pb.KV_Scan_FullMethodName:      readAccess,
 	pb.KV_GetRoutes_FullMethodName: readAccess,
 	// A stream checks each write that it carries.
-	pb.KV_Stream_FullMethodName:    readAccess,
-	pb.KV_Put_FullMethodName:       writeAccess,
-	pb.KV_Delete_FullMethodName:    writeAccess,
-	pb.KV_Increment_FullMethodName: writeAccess,
-	pb.KV_Txn_FullMethodName:       writeAccess,
+	pb.KV_Stream_FullMethodName:      readAccess,
+	pb.KV_Put_FullMethodName:         writeAccess,
+	pb.KV_Delete_FullMethodName:      writeAccess,
+	pb.KV_Increment_FullMethodName:   writeAccess,
+	pb.KV_Txn_FullMethodName:         writeAccess,
+	pb.KV_DeleteRange_FullMethodName: writeAccess,
 
 	pb.Watch_Watch_FullMethodName: readAccess,
 

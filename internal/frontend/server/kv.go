@@ -3,6 +3,8 @@ package server
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -103,6 +105,21 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters,
 		Current: response.Current, Failure: response.Failure, Replayed: response.Replayed, Records: response.Records,
 	}, nil
+}
+
+func (k *kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.WriteResponse, error) {
+	switch id := request.WriteId; {
+	case len(request.IdempotencyKey) > 0:
+	case id != nil:
+		request.IdempotencyKey = fmt.Appendf(nil, "write_id %x-%x-%d", id.ClientHigh, id.ClientLow, id.Sequence)
+	default:
+		request.IdempotencyKey = []byte(rand.Text())
+	}
+	response, err := request.ExecuteParts(func(part *pb.Request) (*pb.Response, error) { return k.execute(ctx, part, nil) })
+	if err != nil {
+		return nil, err
+	}
+	return &pb.WriteResponse{Outcome: response.Outcome, Failure: response.Failure, Replayed: response.Replayed}, nil
 }
 
 // execute waits for the response to request. An invalid request is an error, beside its response.

@@ -62,6 +62,8 @@ type Options struct {
 	Send          func(ids.NodeID, *peerpb.Message) bool
 	WithAddresses func(*pb.Route) *pb.Route
 	FanIn         *fanin.Meter
+	// CheckFeature returns nil if the cluster allows feature. description says why a request needs it.
+	CheckFeature func(feature ids.Feature, description string) *pb.Failure
 	// IsSlow, if set, reports whether requests should avoid this node.
 	IsSlow func() bool
 	// IsPeerDown, if set, reports whether a node is known to answer no ping.
@@ -123,6 +125,12 @@ func (g *Gateway) execute(requests []*pb.Request, source origin, transit time.Du
 				Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()},
 			})
 			continue
+		}
+		if kind := request.Kind(); kind.Feature != 0 {
+			if failure := g.CheckFeature(kind.Feature, "the request is a "+kind.Name); failure != nil {
+				c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+				continue
+			}
 		}
 		if request.GetRoutes != nil {
 			c.routes = g.listRoutePage(request.GetRoutes)

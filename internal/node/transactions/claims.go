@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,10 @@ const maxClaimWait = 250 * time.Millisecond
 type claimTable struct {
 	// claimants is keyed by user key, or by partition.
 	claimants map[string]*waitingCall
-	claims    map[*waitingCall]*claim
-	count     atomic.Int64
+	// rangeClaimants need all of their ranges unlocked at once.
+	rangeClaimants []*waitingCall
+	claims         map[*waitingCall]*claim
+	count          atomic.Int64
 }
 
 type claim struct {
@@ -44,16 +47,24 @@ func (t *claimTable) addClaims(c *waitingCall, holders []*pb.LockHolder) {
 		}
 	}
 	visitKeys(txn, func(key []byte) { t.addClaim(c, key) })
+	if _, isRangeWrite := c.Request.GetWrittenRange(); isRangeWrite && !slices.Contains(t.rangeClaimants, c) {
+		t.addClaimant(c)
+		t.rangeClaimants = append(t.rangeClaimants, c)
+	}
+}
+
+func (t *claimTable) addClaimant(c *waitingCall) {
+	if t.claims[c] == nil {
+		t.claims[c] = &claim{}
+		t.count.Add(1)
+	}
 }
 
 func (t *claimTable) addClaim(c *waitingCall, name []byte) {
 	if current := t.claimants[string(name)]; current != nil && compareCalls(current, c) <= 0 {
 		return
 	}
-	if t.claims[c] == nil {
-		t.claims[c] = &claim{}
-		t.count.Add(1)
-	}
+	t.addClaimant(c)
 	t.claimants[string(name)], t.claims[c].names = c, append(t.claims[c].names, string(name))
 }
 
@@ -65,6 +76,11 @@ func (t *claimTable) findClaimant(c *waitingCall) (claimant *waitingCall) {
 	visitKeys(c.Request.Txn, func(key []byte) {
 		for _, other := range [...]*waitingCall{t.claimants[string(key)], t.claimants[string(keys.Partition(key))]} {
 			if other != nil && compareCalls(other, c) < 0 {
+				claimant = other
+			}
+		}
+		for _, other := range t.rangeClaimants {
+			if claimed, _ := other.Request.GetWrittenRange(); claimed.Contains(key) && compareCalls(other, c) < 0 {
 				claimant = other
 			}
 		}
@@ -87,6 +103,7 @@ func (t *claimTable) removeClaimant(c *waitingCall) []*suspension {
 			delete(t.claimants, name)
 		}
 	}
+	t.rangeClaimants = slices.DeleteFunc(t.rangeClaimants, func(other *waitingCall) bool { return other == c })
 	delete(t.claims, c)
 	t.count.Add(-1)
 	return removed.followers

@@ -17,15 +17,21 @@ type changeBatch struct {
 	memberIDs []uint64
 	// byKey has the positions of the events in Events, sorted by their keys.
 	byKey []int
+	// rangeDeletes has the positions of those events, which byKey omits.
+	rangeDeletes []int
 }
 
 func newChangeBatch(reply *peerpb.WatchReply) *changeBatch {
-	b := &changeBatch{WatchReply: reply, covered: keys.Range{Start: reply.Start, End: reply.End}, byKey: make([]int, len(reply.Events))}
+	b := &changeBatch{WatchReply: reply, covered: keys.Range{Start: reply.Start, End: reply.End}, byKey: make([]int, 0, len(reply.Events))}
 	for _, member := range reply.Shard.Replicas {
 		b.memberIDs = append(b.memberIDs, member.NodeId)
 	}
-	for index := range b.byKey {
-		b.byKey[index] = index
+	for index, event := range b.Events {
+		if event.Kind == pb.WatchEvent_KIND_DELETE_RANGE {
+			b.rangeDeletes = append(b.rangeDeletes, index)
+		} else {
+			b.byKey = append(b.byKey, index)
+		}
 	}
 	slices.SortFunc(b.byKey, func(x, y int) int { return bytes.Compare(b.Events[x].Record.Key, b.Events[y].Record.Key) })
 	return b
@@ -35,7 +41,7 @@ func newChangeBatch(reply *peerpb.WatchReply) *changeBatch {
 func (b *changeBatch) selectEvents(p positions) (events []*pb.WatchEvent) {
 	within := p.getRange()
 	first, _ := slices.BinarySearchFunc(b.byKey, within.Start, func(index int, key []byte) int { return bytes.Compare(b.Events[index].Record.Key, key) })
-	var selected []int
+	selected := slices.Clone(b.rangeDeletes)
 	for _, index := range b.byKey[first:] {
 		key := b.Events[index].Record.Key
 		if !within.Contains(key) {
@@ -47,7 +53,17 @@ func (b *changeBatch) selectEvents(p positions) (events []*pb.WatchEvent) {
 	}
 	slices.Sort(selected)
 	for _, index := range selected {
-		events = append(events, b.Events[index])
+		event := b.Events[index]
+		if event.Kind != pb.WatchEvent_KIND_DELETE_RANGE {
+			events = append(events, event)
+			continue
+		}
+		// Each position is clipped separately, because some may have passed the event.
+		for _, part := range p.intersect(event.Range()) {
+			if ids.Index(b.EventIndexes[index]) > part.index {
+				events = append(events, pb.NewDeleteRangeEvent(part.Range))
+			}
+		}
 	}
 	return events
 }

@@ -156,7 +156,7 @@ func (w *Watcher) suspend() {
 func (w *Watcher) addEvents(events []*pb.WatchEvent) bool {
 	byteCount := 0
 	for _, event := range events {
-		byteCount += eventOverheadBytes + len(event.Record.Key) + len(event.Record.Value)
+		byteCount += eventOverheadBytes + len(event.Record.Key) + len(event.Record.Value) + len(event.RangeEnd)
 	}
 	switch isIdle := w.pendingBytes+w.deliveredBytes == 0; {
 	case byteCount == 0:

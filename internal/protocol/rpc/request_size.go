@@ -74,6 +74,8 @@ func SummarizeRequest(request []byte) (summary RequestSummary, err error) {
 			size, err := MeasureMessage(operation.Content)
 			summary.elementCount += size.elementCount
 			return err
+		default:
+			summary.IsWrite = summary.IsWrite || kind.IsWrite
 		}
 		return nil
 	})

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 const (
@@ -93,6 +96,26 @@ func (x *ExpiryIndex) TakeDue(now ids.Timestamp, maxCount int) (due [][]byte) {
 		}
 	}
 	return due
+}
+
+// ListKeys returns, earliest first, the keys in within that expire by completeThrough. That is
+// deadline, unless keys have been forgotten, or more than about maxCount expire before it.
+func (x *ExpiryIndex) ListKeys(within keys.Range, deadline ids.Timestamp, maxCount int) (listed [][]byte, completeThrough ids.Timestamp) {
+	if deadline = roundUpToBucket(deadline); !x.isKept(deadline) {
+		deadline = x.horizon - bucketMicros
+	}
+	for _, b := range x.buckets {
+		if b.dueTime > deadline || len(listed) >= maxCount {
+			return listed, min(deadline, b.dueTime-bucketMicros)
+		}
+		for rest := b.keys; len(rest) > 0; {
+			key, size := protowire.ConsumeBytes(rest)
+			if rest = rest[size:]; within.Contains(key) {
+				listed = append(listed, key)
+			}
+		}
+	}
+	return listed, deadline
 }
 
 // BeginRescan reports whether forgotten keys may be due by deadline. If so, the index accepts

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -30,7 +31,7 @@ func CacheVersions(versions *versioncache.Namespace, effects []byte) error {
 		batch = append(batch, versioncache.Effect{
 			Key: versions.PrepareKey(storeKey), Header: versioncache.Header{Version: stored.version, Expiry: stored.expiry},
 		})
-	})
+	}, func(keys.Span) { versions.Clear() })
 	versions.Put(batch)
 	return cmp.Or(err, decodeErr)
 }

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage"
 )
 
 // maxExpandedBytes is above the size of any entry that a leader builds.
@@ -12,7 +14,7 @@ const maxExpandedBytes = 4 * MaxWriteBytes
 
 // The flags with which an effect of format 2 starts.
 const (
-	// effectIsDeletion excludes the other flags.
+	// effectIsDeletion excludes the other flags, except as effectIsSpanDeletion.
 	effectIsDeletion = 1 << iota
 	effectHasNextVersion
 	effectHasVersionDelta
@@ -22,6 +24,8 @@ const (
 	// effectIsExpiry deletes the key, whose record had expired with the effect's fields. It needs ids.FeatureWatch.
 	effectIsExpiry
 	effectFlagLimit
+	// effectIsSpanDeletion deletes from its key up to an end, which follows as a length and bytes. It needs ids.FeatureRangeDelete.
+	effectIsSpanDeletion = effectIsDeletion | effectHasValueLength
 )
 
 // effectCoder codes each effect against the previous ones of its entry, whose
@@ -67,17 +71,24 @@ func (c *effectCoder) appendEffect(buffer, storeKey []byte, r record) []byte {
 	return append(buffer, r.value...)
 }
 
-// readEffect leaves the effect's key in c.key.
-func (c *effectCoder) readEffect(d *decoder) (_ record, isExpiry bool) {
+// readEffect leaves the effect's key in c.key. The deletion of a span yields an absent record whose value is the span's end.
+func (c *effectCoder) readEffect(d *decoder) (_ record, flags uint64) {
 	flags, sharedCount := d.readUvarint(), d.readUvarint()
 	if flags >= effectFlagLimit || sharedCount > uint64(len(c.key)) {
 		d.fail()
-		return record{}, false
+		return record{}, 0
 	}
 	c.key = append(c.key[:sharedCount], d.readBytes(d.readUvarint())...)
 	switch {
+	case flags == effectIsSpanDeletion:
+		span := keys.Span{Start: c.key, End: d.readBytes(d.readUvarint())}
+		if span.IsEmpty() || !keys.Range(recordSpan).Covers(keys.Range(span)) {
+			d.fail()
+			return record{}, 0
+		}
+		return record{value: span.End}, flags
 	case flags&effectIsDeletion != 0:
-		return record{}, false
+		return record{}, effectIsDeletion
 	case flags&effectHasNextVersion != 0:
 		c.version++
 	case flags&effectHasVersionDelta != 0:
@@ -93,18 +104,22 @@ func (c *effectCoder) readEffect(d *decoder) (_ record, isExpiry bool) {
 	if flags&effectHasExpiry != 0 {
 		r.expiry = c.expiry
 	}
-	return r, flags&effectIsExpiry != 0
+	return r, flags
 }
 
 // expandEffects appends the effects of format 2 to buffer, in format 1.
 func expandEffects(buffer, compact []byte) ([]byte, error) {
 	d, coder := decoder{data: compact}, effectCoder{}
 	for len(d.data) > 0 {
-		r, isExpiry := coder.readEffect(&d)
-		if isExpiry {
-			r = record{}
+		switch r, flags := coder.readEffect(&d); {
+		case flags == effectIsSpanDeletion:
+			buffer = storage.AppendSpanDeletion(buffer, keys.Span{Start: coder.key, End: r.value})
+		case flags&effectIsExpiry != 0:
+			buffer = appendStoredEffect(buffer, coder.key, record{})
+		default:
+			buffer = appendStoredEffect(buffer, coder.key, r)
 		}
-		if buffer = appendStoredEffect(buffer, coder.key, r); len(buffer) > maxExpandedBytes {
+		if len(buffer) > maxExpandedBytes {
 			d.fail()
 		}
 	}

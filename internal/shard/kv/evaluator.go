@@ -158,6 +158,9 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	if write.phase != nil {
 		defer e.reportCommit(write.phase.Attempt, response) // after the result has been stored
 	}
+	if write.request.GetDeleteRange() != nil {
+		return e.evaluateDeleteRange(write, response)
+	}
 	id := &write.id
 	if id.sequence != 0 {
 		stored, acknowledged := e.retries.find(id)
@@ -202,7 +205,7 @@ func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error
 	}
 	switch kind, load := write.request.Kind(), write.request.Load; {
 	case kind == pb.KindTxn:
-		return e.evaluateIdempotentTxn(write, response)
+		return e.evaluateIdempotent(write, response)
 	case kind == pb.KindResolution:
 		e.evaluateResolution(write, response)
 	case kind != pb.KindLoad:
@@ -256,16 +259,17 @@ func setRefusalOutcome(mayHaveApplied bool, response *pb.Response) {
 	}
 }
 
-// evaluateIdempotentTxn keeps the result in a row of the transaction's
-// partition, after a fingerprint of the request.
-func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) error {
+// evaluateIdempotent keeps the result of a transaction or a range delete in
+// a row of its partition, after a fingerprint of the request.
+func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) error {
 	row := write.idempotency
 	if stored := e.idempotency.get(row.hashedKey, &row.stored).asOf(e.entry.LogTime); stored.isPresent() {
 		if !bytes.HasPrefix(stored.value, row.fingerprint) {
+			_, idempotencyKey := keys.DecodeIdempotencyKey(row.key)
 			response.Outcome = pb.Outcome_OUTCOME_REJECTED
 			response.Failure = &pb.Failure{
 				Reason:  pb.Failure_REASON_INVALID,
-				Message: fmt.Sprintf("idempotency key %q was used for a different request", write.request.Txn.IdempotencyKey),
+				Message: fmt.Sprintf("idempotency key %q was used for a different request", idempotencyKey),
 			}
 			return nil
 		}
@@ -276,10 +280,15 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
 		return nil
 	}
-	if e.evaluateTxn(write, response); response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+	if write.request.Txn != nil {
+		e.evaluateTxn(write, response)
+	} else {
+		e.deleteOwnedPart(write, response)
+	}
+	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return nil
 	}
-	expiry := e.getTTLBase(write).Add(pb.IdempotencyWindow)
+	expiry := e.getTTLBase(write).Add(write.getIdempotencyWindow())
 	e.putIdempotencyRow(row.hashedKey, record{
 		version: e.assignVersion(),
 		expiry:  expiry,

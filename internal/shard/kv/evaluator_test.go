@@ -27,6 +27,8 @@ func (m mapSource) applyEffects(effects []byte) error {
 		if m[string(key)] = slices.Clone(value); len(value) == 0 {
 			delete(m, string(key))
 		}
+	}, func(span keys.Span) {
+		maps.DeleteFunc(m, func(key string, _ []byte) bool { return span.Contains([]byte(key)) })
 	})
 }
 

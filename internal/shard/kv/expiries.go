@@ -91,6 +91,13 @@ func (w *Write) iterateWrittenKeys(yield func(hashedKey) bool) {
 			return
 		}
 	}
+	if w.RangeExpiries != nil {
+		for _, key := range w.RangeExpiries.Keys {
+			if !yield(hashKey(key)) {
+				return
+			}
+		}
+	}
 	if load := w.request.GetLoad(); load != nil {
 		for _, loaded := range load.ListRecords() {
 			if !yield(hashKey(loaded.Key)) {
@@ -201,8 +208,11 @@ func (e *Entry) AppendEvents(events []*pb.WatchEvent, within keys.Range) ([]*pb.
 	compact, err := decompressEffects(&buffers.compact, e.effects)
 	d, coder := decoder{data: compact}, effectCoder{}
 	for err == nil && len(d.data) > 0 {
-		r, isExpiry := coder.readEffect(&d)
-		addEvent(coder.key, r, isExpiry)
+		if r, flags := coder.readEffect(&d); flags != effectIsSpanDeletion {
+			addEvent(coder.key, r, flags&effectIsExpiry != 0)
+		} else if deleted := (keys.Span{Start: coder.key, End: r.value}).UserRange().Intersect(within); !deleted.IsEmpty() {
+			events = append(events, pb.NewDeleteRangeEvent(deleted))
+		}
 	}
 	return events, cmp.Or(err, d.err)
 }

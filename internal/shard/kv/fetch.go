@@ -26,6 +26,8 @@ type Write struct {
 	*PreparedWrite
 	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
 	RequestTime ids.Timestamp
+	// RangeExpiries must be set before FetchWatched if the write deletes a range that is watched.
+	RangeExpiries *RangeExpiries
 	// operands holds the record of each condition, and then of each mutation that reads one.
 	// A load has that of each conditional record. They end early if their unexpired values pass pb.MaxStoredOperandBytes.
 	operands []record
@@ -160,6 +162,8 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 		write.idempotency = newReceiptRow(session)
 	} else if mark := write.request.GetLoad().GetMark(); mark != nil {
 		write.idempotency = newMarkRow(mark)
+	} else if deletion := write.request.GetDeleteRange(); deletion != nil {
+		write.idempotency = newDeleteRangeRow(deletion)
 	}
 	if write.idempotency != nil {
 		write.idempotency.stored, err = f.readRecord(write.idempotency.key)

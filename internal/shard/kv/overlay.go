@@ -3,8 +3,11 @@ package kv
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
+	"slices"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 const (
@@ -34,6 +37,13 @@ type overlay struct {
 	ring       []overlayEffect
 	chains     []effectNumber
 	first, end effectNumber
+	// deletedRanges, in log order, hide the fetched rows of the keys that have no effect.
+	deletedRanges []deletedRange
+}
+
+type deletedRange struct {
+	keys.Range
+	index ids.Index
 }
 
 // effectNumber counts an overlay's effects from 1, so zero is always released.
@@ -52,7 +62,7 @@ func newOverlay() overlay {
 	return o
 }
 
-func (o *overlay) isEmpty() bool { return o.first == o.end }
+func (o *overlay) isEmpty() bool { return o.first == o.end && len(o.deletedRanges) == 0 }
 
 func (o *overlay) getEffect(number effectNumber) *overlayEffect {
 	return &o.ring[int(number)&(len(o.ring)-1)]
@@ -110,13 +120,38 @@ func (o *overlay) get(key hashedKey, fetched *record) record {
 	if link := o.findLink(key); link != nil {
 		return o.getEffect(*link).record
 	}
+	for index := range o.deletedRanges {
+		if o.deletedRanges[index].Contains(key.key) {
+			return record{}
+		}
+	}
 	return *fetched
+}
+
+// iterateRange yields the effects of the keys in r, including replaced ones.
+func (o *overlay) iterateRange(r keys.Range) iter.Seq[*overlayEffect] {
+	return func(yield func(*overlayEffect) bool) {
+		for number := o.first; number < o.end; number++ {
+			if effect := o.getEffect(number); r.Contains(effect.key) && !yield(effect) {
+				return
+			}
+		}
+	}
+}
+
+// deleteRange records that the entry at index deletes r, whose bounds must never change.
+func (o *overlay) deleteRange(index ids.Index, r keys.Range) {
+	for effect := range o.iterateRange(r) {
+		effect.record = record{}
+	}
+	o.deletedRanges = append(o.deletedRanges, deletedRange{r, index})
 }
 
 func (o *overlay) has(key []byte) bool { return o.findLink(hashKey(key)) != nil }
 
 func (o *overlay) release(through ids.Index) {
-	for ; !o.isEmpty() && o.getEffect(o.first).index <= through; o.first++ {
+	o.deletedRanges = slices.DeleteFunc(o.deletedRanges, func(r deletedRange) bool { return r.index <= through })
+	for ; o.first < o.end && o.getEffect(o.first).index <= through; o.first++ {
 		*o.getEffect(o.first) = overlayEffect{} // frees the request's memory
 	}
 	if len(o.ring) > maxIdleOverlayCapacity && o.end-o.first <= minOverlayCapacity {

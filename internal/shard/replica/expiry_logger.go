@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -20,6 +21,8 @@ const (
 	expiryScanStepBytes = 256 << 10
 	// A scan for forgotten keys starts minRescanLead, and twice the duration of the last one, before they are due.
 	minRescanLead = 2 * time.Second
+	// A range delete fetches the watched records that expire within rangeExpiryLead. If it is evaluated later, it starts over.
+	rangeExpiryLead = time.Second
 )
 
 // expiryLogger makes a leader log the expiries of watched records that no write replaces.
@@ -37,8 +40,9 @@ type expiryLogger struct {
 	// The scans that began at scanStart have so far taken scanDuration.
 	scanStart, scanDuration time.Duration
 	isScanning, isTimerSet  bool
-	// fetchedAt was the applied index when the last fetch of due keys started.
-	fetchedAt ids.Index
+	// fetchedAt was the applied index when the last fetch of due keys started, and fetchedKeys are those keys.
+	fetchedAt   ids.Index
+	fetchedKeys [][]byte
 }
 
 // expiryScan looks for the records in a range that have a TTL. The index already has those that expire in (now, floor].
@@ -128,7 +132,7 @@ func (x *expiryLogger) chargeIndex() {
 func (x *expiryLogger) fetchDueKeys(now ids.Timestamp) {
 	l, f, dueKeys := x.leader, &fetch{}, x.index.TakeDue(now, maxDueKeys)
 	l.replica.wake()
-	x.fetchedAt = l.replica.applied.Entry.Index
+	x.fetchedAt, x.fetchedKeys = l.replica.applied.Entry.Index, dueKeys
 	l.writes.startFetch(f, 0, func(source kv.RowSource, _ ids.Timestamp) (err error) {
 		f.Due, f.RowBytes, err = kv.FetchDue(source, kv.CachedVersions{Namespace: l.writes.versions}, dueKeys, now)
 		f.Expiry = math.MaxInt64 - 1 // Only the end of the leader discards it.
@@ -138,6 +142,39 @@ func (x *expiryLogger) fetchDueKeys(now ids.Timestamp) {
 			x.index.Add(key, 0)
 		}
 	})
+}
+
+// listRangeExpiries returns the kv.Write.RangeExpiries of calls, by index.
+func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (byIndex map[int]*kv.RangeExpiries) {
+	if len(watched) == 0 {
+		return nil
+	}
+	applied := &x.leader.replica.applied
+	for index, call := range calls {
+		request := call.Request().DeleteRange
+		if request == nil || !slices.ContainsFunc(watched, request.Range().Overlaps) {
+			continue
+		}
+		if byIndex == nil {
+			byIndex = map[int]*kv.RangeExpiries{}
+		}
+		deleted, now := request.Range().Intersect(applied.Shard.Range()), max(x.leader.shared.Peers.GetReadTime(applied.Shard), applied.LogTime)
+		expiries := &kv.RangeExpiries{Watched: watched}
+		if byIndex[index] = expiries; x.hasIndexed(deleted, watched) {
+			expiries.Keys, expiries.CompleteThrough = x.index.ListKeys(deleted, now.Add(rangeExpiryLead), maxDueKeys)
+		}
+		if x.leader.writes.HasFetchThrough(x.fetchedAt) {
+			fetching := slices.DeleteFunc(slices.Clone(x.fetchedKeys), func(key []byte) bool { return !deleted.Contains(key) })
+			expiries.Keys = append(fetching, expiries.Keys...)
+		}
+	}
+	return byIndex
+}
+
+// hasIndexed reports whether the index has seen the records of the watched parts of r.
+func (x *expiryLogger) hasIndexed(r keys.Range, watched keys.RangeSet) bool {
+	return !slices.ContainsFunc(x.scans, func(scan expiryScan) bool { return scan.Overlaps(r) }) &&
+		!slices.ContainsFunc(watched, func(part keys.Range) bool { return len(x.indexed.ListGaps(part.Intersect(r))) > 0 })
 }
 
 func (x *expiryLogger) startScanStep() {

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage"
@@ -133,7 +134,7 @@ func (g *group) conflictsWithLog(entry *raftpb.Entry) bool {
 func addsRows(entry *raftpb.Entry) (hasRow bool) {
 	if decoded, err := kv.DecodeEntry(entry.Data); err == nil && entry.GetType() == raftpb.EntryNormal {
 		_ = decoded.ApplyEffects(func(effects []byte) error { // the applier reports malformed effects
-			return storage.RangeEffects(effects, func(_, value []byte) { hasRow = hasRow || value != nil })
+			return storage.RangeEffects(effects, func(_, value []byte) { hasRow = hasRow || value != nil }, func(keys.Span) {})
 		})
 	}
 	return hasRow

@@ -100,10 +100,11 @@ func (w *writePipeline) startFetches() {
 		}
 		f := &fetch{Calls: calls, IsLarge: isLarge, Arrival: calls[0].GetDeadline().Arrival}
 		watched := l.lease.getWatchedRanges()
+		rangeExpiries := l.expiries.listRangeExpiries(calls, watched)
 		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
-				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call)}
+				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call), RangeExpiries: rangeExpiries[index]}
 				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
 			cached := kv.CachedVersions{Namespace: w.versions, LogTime: logTime}

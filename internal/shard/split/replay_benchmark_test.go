@@ -212,7 +212,7 @@ func benchmarkReplayByChange(b *testing.B) {
 				batch = left
 			}
 			require.NoError(b, batch.Set(key, value, nil))
-		}))
+		}, nil))
 		require.NoError(b, left.Commit(pebble.NoSync))
 		require.NoError(b, right.Commit(pebble.NoSync))
 		replayedCount.Add(1)

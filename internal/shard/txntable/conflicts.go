@@ -77,6 +77,12 @@ func (t *Table) AddWriteBlockers(blockers *Blockers, key []byte) {
 	t.VisitLocks(key, func(lock HeldLock) bool { return bytes.Equal(lock.Key, key) && blockers.addIntent(lock.Intent) })
 }
 
+// FindRangeBlockers returns the intents that keep any key of keyRange from being written.
+func (t *Table) FindRangeBlockers(keyRange keys.Range) (blockers Blockers) {
+	t.VisitLocks(keyRange.Start, func(lock HeldLock) bool { return keyRange.Contains(lock.Key) && blockers.addIntent(lock.Intent) })
+	return blockers
+}
+
 // AddReadBlockers adds the intents that keep key from being read at logTime.
 func (t *Table) AddReadBlockers(blockers *Blockers, key []byte, logTime ids.Timestamp) {
 	t.VisitLocks(key, func(lock HeldLock) bool {

@@ -99,12 +99,19 @@ func (c *Cache) countInsertions(t *table, count int64) {
 // Namespace is one shard's part of a Cache. One task at a time may call Put, and any may call Get.
 type Namespace struct {
 	cache    *Cache
-	id       uint64
+	id       atomic.Uint64
 	isClosed atomic.Bool
 }
 
 // NewNamespace returns an empty Namespace.
-func (c *Cache) NewNamespace() *Namespace { return &Namespace{cache: c, id: c.lastID.Add(1)} }
+func (c *Cache) NewNamespace() *Namespace {
+	n := &Namespace{cache: c}
+	n.Clear()
+	return n
+}
+
+// Clear stands for an effect whose keys are unknown. No Key that is prepared afterwards finds what an earlier one has put.
+func (n *Namespace) Clear() { n.id.Store(n.cache.lastID.Add(1)) }
 
 // Close must precede the first effect that the namespace does not get. n may be nil.
 func (n *Namespace) Close() {
@@ -125,13 +132,13 @@ type Key struct {
 
 // PrepareKey hashes storeKey, and starts to load its bucket.
 func (n *Namespace) PrepareKey(storeKey []byte) Key {
-	t := n.cache.table.Load()
+	t, id := n.cache.table.Load(), n.id.Load()
 	// The bucket's hash has no random seed, so that evictions repeat in a simulation.
-	index, _ := bits.Mul64(xxhash.Sum64(storeKey)+n.id*0x9e3779b97f4a7c15, uint64(len(t.buckets)))
+	index, _ := bits.Mul64(xxhash.Sum64(storeKey)+id*0x9e3779b97f4a7c15, uint64(len(t.buckets)))
 	key := Key{table: t, bucket: &t.buckets[index]}
 	prefetch.Object(key.bucket)
 	binary.LittleEndian.PutUint64(key.tag[tagBytes-8:], maphash.Bytes(n.cache.seeds[0], storeKey))
-	binary.LittleEndian.PutUint64(key.tag[:], maphash.Bytes(n.cache.seeds[1], storeKey)+n.id)
+	binary.LittleEndian.PutUint64(key.tag[:], maphash.Bytes(n.cache.seeds[1], storeKey)+id)
 	return key
 }
 

@@ -74,7 +74,7 @@ func (l *testLeader) applyNext() *Proposal[*pb.Request] {
 	entry, err := kv.DecodeEntry(l.log[l.applied])
 	require.NoError(l.t, err)
 	require.NoError(l.t, entry.ApplyEffects(func(effects []byte) error {
-		return storage.RangeEffects(effects, func(key, row []byte) { l.rows[string(key)] = slices.Clone(row) })
+		return storage.RangeEffects(effects, func(key, row []byte) { l.rows[string(key)] = slices.Clone(row) }, nil)
 	}))
 	l.applied++
 	l.ReleaseApplied(l.applied)

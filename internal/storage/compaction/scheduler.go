@@ -222,6 +222,9 @@ func (s *Scheduler) PermitTemporarily() {
 // EndReclaim follows the compactions of BeginReclaim.
 func (s *Scheduler) EndReclaim() { s.updateDemand(func(d *demand) { d.isReclaiming = false }) }
 
+// ReportDone follows a compaction that the scheduler has not granted.
+func (s *Scheduler) ReportDone() { s.callDB(s.onDone) }
+
 // Resume ends the pause with which the scheduler began.
 func (s *Scheduler) Resume() { s.updateDemand(func(d *demand) { d.isPaused = false }) }
 

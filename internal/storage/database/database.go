@@ -62,6 +62,8 @@ type DB struct {
 	stats        fileStats
 	stateBytes   atomic.Int64 // see SetStateBytes
 	lastIndex    sharedIndex
+	// droppedTableCount counts the inputs of the compactions of deleteOnlyReason that have begun.
+	droppedTableCount atomic.Int64
 
 	mu          sync.Mutex
 	ingestCount uint64 // ingestions begun

@@ -14,6 +14,10 @@ import (
 	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
+// deleteOnlyReason names a compaction that drops the tables inside a range tombstone.
+// It needs no space, and Pebble starts it without asking the scheduler, even a paused one.
+const deleteOnlyReason = "delete-only"
+
 func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 	options := tablefile.NewPebbleOptions()
 	options.FS = tablefile.BufferedFS{FS: &tablefile.CheckedFS{FS: d.FS, OnReadError: d.handleReadError}}
@@ -32,7 +36,17 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 			d.Runtime.Go(func() { d.Health.ReportCorruption(err) })
 			d.reportSharedTable(info.Path)
 		},
+		CompactionBegin: func(info pebble.CompactionInfo) {
+			if info.Reason == deleteOnlyReason {
+				for _, level := range info.Input {
+					d.droppedTableCount.Add(int64(len(level.Tables)))
+				}
+			}
+		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
+			if info.Reason == deleteOnlyReason {
+				d.Runtime.Go(d.Compactions.ReportDone)
+			}
 			if !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 				d.Health.RecordResult(health.Compaction, info.Err) // Pebble logs it
 			}

@@ -46,7 +46,7 @@ func (d *DB) UpdateStats() {
 	d.stats.depth.Store(int64(levelZero.Sublevels))
 	files := compaction.Files{
 		Depth: int(levelZero.Sublevels), TotalBytes: d.GetFileBytes(), LevelZeroBytes: levelZero.TablesSize,
-		DeletedBytes: int64(metrics.Table.Garbage.PointDeletionsBytesEstimate),
+		DeletedBytes: int64(metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate),
 	}
 	for _, level := range metrics.Levels[1:] {
 		files.BaseLevelBytes = cmp.Or(files.BaseLevelBytes, level.TablesSize)
@@ -87,9 +87,27 @@ func (d *DB) CompactSpan(ctx context.Context, span keys.Span) error {
 	// rewrites it, but an automatic one does if they exceed a tenth of its entries.
 	levels, err := d.pebble.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End), pebble.WithProperties())
 	if err == nil && slices.ContainsFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool {
-		return 10*table.Properties.NumDeletions > table.Properties.NumEntries
+		return 10*table.Properties.NumDeletions > table.Properties.NumEntries || table.Properties.NumRangeDeletions > 0
 	}) {
 		d.Compactions.PermitTemporarily()
+	}
+	return err
+}
+
+// CompactDeletedSpans compacts the range of each table whose range tombstones hide a tenth of that range,
+// the share from which Pebble rewrites a table of the last level. The caller must keep d open.
+func (d *DB) CompactDeletedSpans(ctx context.Context) error {
+	minBytes := max(d.Compactions.GetSurgeBytes(), compaction.MinGarbageBytes)
+	if int64(d.pebble.Metrics().Table.Garbage.RangeDeletionsBytesEstimate) < minBytes {
+		return nil
+	}
+	levels, err := d.pebble.SSTables()
+	getTableBytes := d.NewOverlapEstimator()
+	for _, table := range slices.Concat(levels...) {
+		span, hiddenBytes := keys.Span{Start: table.Smallest.UserKey, End: table.Largest.UserKey}, int64(table.TableStats.RangeDeletionsBytesEstimate)
+		if err == nil && hiddenBytes > 0 && 10*hiddenBytes >= getTableBytes(span) && !span.IsEmpty() {
+			err = d.CompactSpan(ctx, span)
+		}
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 // maxPrefetchedBytes is the length after which the processor prefetches a value by itself.
 const maxPrefetchedBytes = 512
 
-// Cursor iterates in key order over the union of several views.
+// Cursor iterates in key order over the union of several views, without the rows that a deleted span hides.
 type Cursor struct {
 	views []View
 	end   []byte
@@ -68,15 +68,21 @@ func (c *Cursor) fillBatch() {
 	for len(batch) < batchRowCount && len(c.heap) > 0 && bytes.Compare(c.heap[0].key, c.end) < 0 {
 		minimum := c.heap[0]
 		view := &c.views[minimum.viewIndex]
+		stepCount := 1
 		// A run may hold keys that are newer than its view.
 		if p := minimum.positions[0]; p <= view.lastKey && !bytes.Equal(minimum.key, c.lastKey) {
 			c.lastKey = minimum.key
-			batch = append(batch, cursorRow{minimum.key, view.findVersion(view.table.keys.load(p))})
+			newest := view.findVersion(view.table.keys.load(p))
+			if hiddenCount := c.countHiddenKeys(minimum, newest); hiddenCount > 0 {
+				stepCount = hiddenCount
+			} else {
+				batch = append(batch, cursorRow{minimum.key, view.table.versions.load(newest)})
+			}
 		}
 		if len(minimum.positions) > prefetchDistance {
 			view.table.prefetchKey(minimum.positions[prefetchDistance])
 		}
-		if minimum.positions = minimum.positions[1:]; len(minimum.positions) > 0 {
+		if minimum.positions = minimum.positions[stepCount:]; len(minimum.positions) > 0 {
 			minimum.key = view.table.loadKey(minimum.positions[0])
 		} else {
 			c.heap[0], c.heap = c.heap[len(c.heap)-1], c.heap[:len(c.heap)-1]
@@ -92,6 +98,20 @@ func (c *Cursor) fillBatch() {
 		prefetch.Bytes(value[:min(len(value), maxPrefetchedBytes)])
 	}
 	c.batch = batch
+}
+
+// countHiddenKeys returns how many of the first keys of run to skip because of a deleted span. newest is the version of the first.
+func (c *Cursor) countHiddenKeys(run *runCursor, newest position) int {
+	for index := range run.viewIndex + 1 {
+		switch span := c.views[index].deleted.findSpan(run.key); {
+		case span == nil:
+		case index < run.viewIndex || !span.hasLaterRows.Load():
+			return c.views[run.viewIndex].table.countKeysBefore(run.positions, span.End)
+		case newest <= span.lastVersion:
+			return 1
+		}
+	}
+	return 0
 }
 
 func (c *Cursor) siftDown(index int) {

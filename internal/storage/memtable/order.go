@@ -79,10 +79,7 @@ func (v View) visitRuns(start, end []byte, visit func(run []position)) {
 	}
 	sorted := t.order.sorted.Load()
 	for _, run := range sorted.runs {
-		index, _ := slices.BinarySearchFunc(run, start, func(p position, start []byte) int {
-			return bytes.Compare(t.loadKey(p), start)
-		})
-		visit(run[index:])
+		visit(run[t.countKeysBefore(run, start):])
 	}
 	var unsorted []position
 	for p, entry := range v.walkKeys(sorted.last) {
@@ -96,3 +93,8 @@ func (v View) visitRuns(start, end []byte, visit func(run []position)) {
 
 // GetRunCount returns the number of sorted runs that a cursor searches.
 func (t *Table) GetRunCount() int { return len(t.order.sorted.Load().runs) }
+
+func (t *Table) countKeysBefore(run []position, key []byte) int {
+	index, _ := slices.BinarySearchFunc(run, key, func(p position, key []byte) int { return bytes.Compare(t.loadKey(p), key) })
+	return index
+}

@@ -46,9 +46,11 @@ type Table struct {
 	keys     arena
 	versions arena
 	order    order
+	deleted  deletedSpans
 
 	keyCount         int
 	expectedKeyCount int
+	deletedSpanBytes int64
 	batch            []pendingRow
 }
 
@@ -95,12 +97,15 @@ func (t *Table) KeyCount() int { return t.keyCount }
 
 // ByteCount returns the memory that the rows need, as of the last Commit.
 func (t *Table) ByteCount() int64 {
-	return t.keys.byteCount + t.versions.byteCount + int64(2*slotBytes*t.keyCount)
+	return t.keys.byteCount + t.versions.byteCount + int64(2*slotBytes*t.keyCount) + t.deletedSpanBytes
 }
 
 // Put adds a version of key, which must not be empty and must not change
 // before Commit. A table holds at least 2 GiB, and Put panics when it is full.
 func (t *Table) Put(key, value []byte) {
+	if span := t.deleted.findSpan(key); span != nil && !span.hasLaterRows.Load() {
+		span.hasLaterRows.Store(true)
+	}
 	setPayload(t.versions.allocate(headerBytes+len(value)), value)
 	if t.batch = append(t.batch, pendingRow{key, hashKey(key), t.versions.last}); len(t.batch) == batchRowCount {
 		t.indexBatch()
@@ -110,7 +115,7 @@ func (t *Table) Put(key, value []byte) {
 // Commit returns the view that includes every Put so far.
 func (t *Table) Commit() View {
 	t.indexBatch()
-	return View{table: t, keyCount: t.keyCount, lastKey: t.keys.last, lastVersion: t.versions.last}
+	return View{table: t, keyCount: t.keyCount, lastKey: t.keys.last, lastVersion: t.versions.last, deleted: t.deleted}
 }
 
 func (t *Table) indexBatch() {
@@ -202,6 +207,7 @@ type View struct {
 	table                *Table
 	keyCount             int
 	lastKey, lastVersion position
+	deleted              deletedSpans
 }
 
 // KeyCount returns the number of distinct keys.
@@ -229,42 +235,44 @@ func Prefetch(views []View, keys [][]byte) {
 	}
 }
 
-// Get returns the value of key in the first of views that has it.
+// Get returns the value of key in the first of views that has it. The value is empty if that view has deleted the key.
 func Get(views []View, key []byte) (value []byte, found bool) {
 	hash := hashKey(key)
-	for _, v := range views {
-		if v.keyCount == 0 {
-			continue
-		}
-		if _, entry := v.table.findKey(*v.table.slots.Load(), hash, key); entry != nil {
-			if version := v.findVersion(entry); version != nil {
-				return getPayload(version), true
+	for index := range views {
+		v := &views[index]
+		var newest position
+		if v.keyCount > 0 {
+			if _, entry := v.table.findKey(*v.table.slots.Load(), hash, key); entry != nil {
+				newest = v.findVersion(entry)
 			}
+		}
+		if span := v.deleted.findSpan(key); span != nil && newest <= span.lastVersion {
+			return nil, true
+		}
+		if newest != 0 {
+			return getPayload(v.table.versions.load(newest)), true
 		}
 	}
 	return nil, false
 }
 
-// findVersion returns nil if the key is newer than the view.
-func (v View) findVersion(entry keyEntry) version {
+// findVersion returns zero if the key is newer than the view.
+func (v *View) findVersion(entry keyEntry) position {
 	p := position(entry.newest().Load())
 	for p > v.lastVersion {
 		p = version(v.table.versions.load(p)).previous()
 	}
-	if p == 0 {
-		return nil
-	}
-	return v.table.versions.load(p)
+	return p
 }
 
 // AllRows yields each key once with its newest value, in order of first insertion.
-// It first passes each batch of keys to prepare, which may prefetch.
+// It first passes each batch of keys to prepare, which may prefetch. The view must have no deleted span.
 func (v View) AllRows(prepare func(keys [][]byte)) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		var keys [][]byte
 		var versions []version
 		for p, entry := range v.walkKeys(0) {
-			keys, versions = append(keys, getPayload(entry)), append(versions, v.findVersion(entry))
+			keys, versions = append(keys, getPayload(entry)), append(versions, v.table.versions.load(v.findVersion(entry)))
 			if len(keys) < batchRowCount && p < v.lastKey {
 				continue
 			}

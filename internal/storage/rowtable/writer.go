@@ -37,6 +37,7 @@ type Table struct {
 // File is a table file that is being written.
 type File interface {
 	Add(key, value []byte) error
+	DeleteRange(start, end []byte) error
 	ByteCount() int64
 	Finish() error
 }
@@ -72,6 +73,7 @@ func (w *Writer) Inherit(parent *Writer) { w.layout.Store(parent.layout.Load()) 
 type flushWriter struct {
 	Flush
 	cursor     *memtable.Cursor
+	deletions  memtable.SpanCursor
 	key, value []byte   // the next row to write
 	bounds     [][]byte // the previous flush's bounds that lie ahead
 	nextBounds [][]byte
@@ -90,7 +92,8 @@ func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
 	}
 	for _, span := range flush.Spans {
 		f.cursor = memtable.NewCursor(flush.Views, span.Start, span.End)
-		for f.key, f.value = f.cursor.Next(); f.key != nil; {
+		f.deletions = memtable.NewSpanCursor(flush.Views, span)
+		for f.key, f.value = f.cursor.Next(); f.getNextKey() != nil; {
 			if err := f.writeTable(); err != nil {
 				return nil, err
 			}
@@ -108,23 +111,33 @@ func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
 	return f.tables, nil
 }
 
+// getNextKey returns the first key of the rows and deleted spans that remain, or nil.
+func (f *flushWriter) getNextKey() []byte { return f.deletions.GetLowestKey(f.key) }
+
 func (f *flushWriter) startFile() error {
 	path, file, err := f.CreateFile(len(f.tables))
-	f.file, f.tables = file, append(f.tables, Table{Path: path, FirstKey: f.key})
-	for f.hasReachedExtraBound() {
+	f.file, f.tables = file, append(f.tables, Table{Path: path, FirstKey: f.getNextKey()})
+	for f.hasReachedExtraBound(f.getNextKey()) {
 		f.ExtraBounds = f.ExtraBounds[1:]
 	}
 	return err
 }
 
-func (f *flushWriter) finishFile() error {
-	err := f.file.Finish()
+// finishFile adds the deleted spans up to end or the next file, whichever comes first.
+func (f *flushWriter) finishFile(end []byte) error {
+	if f.key != nil && bytes.Compare(f.key, end) < 0 {
+		end = f.key
+	}
+	if f.hasReachedExtraBound(end) {
+		end = f.ExtraBounds[0]
+	}
+	err := errors.Join(f.deletions.TakeAll(end, f.file.DeleteRange), f.file.Finish())
 	f.tables[len(f.tables)-1].ByteCount = f.file.ByteCount()
 	return err
 }
 
-func (f *flushWriter) hasReachedExtraBound() bool {
-	return len(f.ExtraBounds) > 0 && bytes.Compare(f.ExtraBounds[0], f.key) <= 0
+func (f *flushWriter) hasReachedExtraBound(key []byte) bool {
+	return len(f.ExtraBounds) > 0 && bytes.Compare(f.ExtraBounds[0], key) <= 0
 }
 
 // writeTable writes the rows up to the next bound: one file, unless ExtraBounds divide it.
@@ -136,7 +149,8 @@ func (f *flushWriter) writeTable() error {
 	var finishedBytes int64
 	var divisions [][]byte // the keys that would cut this file to the target size
 	var bound []byte
-	for end := f.findMandatoryEnd(); err == nil && f.key != nil && bytes.Compare(f.key, end) < 0; {
+	end := f.findMandatoryEnd(f.getNextKey())
+	for err == nil && f.key != nil && bytes.Compare(f.key, end) < 0 {
 		byteCount := finishedBytes + f.file.ByteCount()
 		if passed := f.passBounds(); passed != nil && byteCount >= minFileBytes {
 			bound = passed
@@ -150,8 +164,8 @@ func (f *flushWriter) writeTable() error {
 		if byteCount > int64(len(divisions)+1)*TargetFileBytes {
 			divisions = append(divisions, bytes.Clone(f.key))
 		}
-		if f.hasReachedExtraBound() {
-			if err := f.finishFile(); err != nil {
+		for f.hasReachedExtraBound(f.key) {
+			if err := f.finishFile(end); err != nil {
 				return err
 			}
 			finishedBytes += f.file.ByteCount()
@@ -166,7 +180,7 @@ func (f *flushWriter) writeTable() error {
 			err = f.OnProgress(float64(f.rowCount) / float64(f.keyCount))
 		}
 	}
-	err = errors.Join(err, f.finishFile())
+	err = errors.Join(err, f.finishFile(end))
 	if byteCount := finishedBytes + f.file.ByteCount(); byteCount > maxFileBytes {
 		// The last part must not be below the target.
 		f.nextBounds = append(f.nextBounds, divisions[:min(len(divisions), int(byteCount/TargetFileBytes)-1)]...)
@@ -177,13 +191,13 @@ func (f *flushWriter) writeTable() error {
 	return err
 }
 
-// findMandatoryEnd returns the end of the next row's key space or observed
+// findMandatoryEnd returns the end of key's key space or observed
 // span. A file that crossed key spaces would overlap the rest of the first.
-func (f *flushWriter) findMandatoryEnd() []byte {
-	end := []byte{f.key[0] + 1}
+func (f *flushWriter) findMandatoryEnd(key []byte) []byte {
+	end := []byte{key[0] + 1}
 	for _, span := range f.ObservedSpans {
 		for _, bound := range [][]byte{span.Start, span.End} {
-			if bytes.Compare(f.key, bound) < 0 && bytes.Compare(bound, end) < 0 {
+			if bytes.Compare(key, bound) < 0 && bytes.Compare(bound, end) < 0 {
 				end = bound
 			}
 		}

@@ -77,3 +77,5 @@ func TestExtraBoundsDivideFilesAndKeepTheLayout(t *testing.T) {
 		require.Equal(t, plain.layout.Load(), divided.layout.Load())
 	}
 }
+
+func (*countingFile) DeleteRange(_, _ []byte) error { return nil }

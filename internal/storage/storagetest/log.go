@@ -44,6 +44,7 @@ func MakeMark(index ids.Index) storage.Mark {
 // MakeEffects returns the writes of the entry at index that lie in r.
 func (l Log) MakeEffects(index ids.Index, r keys.Range) (effects []byte) {
 	random := rand.New(rand.NewPCG(uint64(l), uint64(index)))
+	spanRandom := rand.New(rand.NewPCG(^uint64(l), uint64(index)))
 	for position := range random.IntN(12) {
 		key := storeKeys[random.IntN(len(storeKeys))]
 		var value []byte
@@ -53,8 +54,18 @@ func (l Log) MakeEffects(index ids.Index, r keys.Range) (effects []byte) {
 		if isInRange(r, key) {
 			effects = storage.AppendEffect(effects, key, nil, value)
 		}
+		if span := drawDeletedSpan(spanRandom).Intersect(r.RecordSpan()); spanRandom.IntN(32) == 0 && !span.IsEmpty() {
+			effects = storage.AppendSpanDeletion(effects, span)
+		}
 	}
 	return effects
+}
+
+// drawDeletedSpan returns the records of a few partitions, or rarely of many. Either bound may be inside one.
+func drawDeletedSpan(random *rand.Rand) keys.Span {
+	drawBound := func(index int) []byte { return append(FormatPartition(index), "seat"[:random.IntN(5)]...) }
+	first := random.IntN(PartitionCount)
+	return keys.Range{Start: drawBound(first), End: drawBound(first + PartitionCount>>random.IntN(7)/2)}.RecordSpan()
 }
 
 func isInRange(r keys.Range, storeKey []byte) bool {
@@ -77,6 +88,8 @@ func (l Log) RequireRows(t require.TestingT, snapshot *storage.Snapshot, r keys.
 			if rows[string(key)] = string(value); value == nil {
 				delete(rows, string(key))
 			}
+		}, func(span keys.Span) {
+			maps.DeleteFunc(rows, func(key, _ string) bool { return span.Contains([]byte(key)) })
 		}))
 	}
 

@@ -84,6 +84,9 @@ func (w *Writer) Add(storeKey, value []byte) error {
 	return w.table.Set(storeKey, value)
 }
 
+// DeleteRange appends a tombstone that hides the rows of older tables in [start, end), and none of this one. Ranges must increase.
+func (w *Writer) DeleteRange(start, end []byte) error { return w.table.DeleteRange(start, end) }
+
 // ByteCount returns the bytes written so far, without the unfinished block.
 func (w *Writer) ByteCount() int64 { return w.file.byteCount }
 

@@ -98,7 +98,8 @@ type tableCursor struct {
 	rank        int    // lower in a newer table
 
 	key, storedValue []byte // key is nil after the last row
-	kind             pebble.InternalKeyKind
+	trailer          pebble.InternalKeyTrailer
+	tombstones       tombstones
 }
 
 var cursorPool = sync.Pool{New: func() any { return new(tableCursor) }}
@@ -106,7 +107,7 @@ var cursorPool = sync.Pool{New: func() any { return new(tableCursor) }}
 // newCursor requires that t is loaded.
 func (x *Index) newCursor(t *table) *tableCursor {
 	c := cursorPool.Get().(*tableCursor)
-	c.source = tableReader{t, x.directory}
+	c.source, c.tombstones = tableReader{t, x.directory}, t.loaded.Load().tombstones
 	c.file, c.pageReader.file = &c.source, &c.source
 	c.handles = handleIterator{index: &t.loaded.Load().blocks, cache: &x.loader.pages, reader: &c.pageReader}
 	return c
@@ -114,7 +115,7 @@ func (x *Index) newCursor(t *table) *tableCursor {
 
 func (c *tableCursor) release() {
 	c.file, c.buffer, c.pageReader.buffer = nil, c.buffer[:0], c.pageReader.buffer[:0]
-	c.source, c.handles, c.passedBytes = tableReader{}, handleIterator{}, 0
+	c.source, c.handles, c.passedBytes, c.tombstones = tableReader{}, handleIterator{}, 0, nil
 	cursorPool.Put(c)
 }
 
@@ -148,7 +149,7 @@ func (c *tableCursor) seekInNextBlocks(key []byte) error {
 			return err
 		}
 		if row := c.iterator.SeekGE(key, 0); row != nil {
-			c.key, c.storedValue, c.kind = row.K.UserKey, row.InPlaceValue(), row.Kind()
+			c.key, c.storedValue, c.trailer = row.K.UserKey, row.InPlaceValue(), row.K.Trailer
 			break
 		}
 	}
@@ -164,13 +165,18 @@ func (c *tableCursor) nextRow() error {
 	if row == nil {
 		return c.seekInNextBlocks(nil)
 	}
-	c.key, c.storedValue, c.kind = row.K.UserKey, row.InPlaceValue(), row.Kind()
+	c.key, c.storedValue, c.trailer = row.K.UserKey, row.InPlaceValue(), row.K.Trailer
 	return nil
 }
 
 // getValue returns the value of the newest row of a key, or nil for a deletion.
 func (c *tableCursor) getValue() ([]byte, error) {
-	switch c.kind {
+	if len(c.tombstones) > 0 {
+		if next, containsKey := c.tombstones.findNext(c.key); containsKey && next.sequence > c.trailer.SeqNum() {
+			return nil, nil
+		}
+	}
+	switch c.trailer.Kind() {
 	case pebble.InternalKeyKindDelete:
 		return nil, nil
 	case pebble.InternalKeyKindSetWithDelete:

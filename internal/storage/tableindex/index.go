@@ -9,7 +9,7 @@
 //
 // An Index is only a shortcut. If a table is damaged or holds anything
 // unexpected, it declines, and the caller asks Pebble.
-// It supports databases that hold only sets and point deletions.
+// It supports databases that hold only sets, point deletions and range deletions.
 package tableindex
 
 import (

@@ -63,11 +63,17 @@ func TestIndexMatchesPebble(t *testing.T) {
 		}
 		index := loader.NewIndex("/db", nil, nil)
 		var snapshots []*pebble.Snapshot
+		deleteRange := func(t *rapid.T) {
+			start, end := drawSpan(t)
+			require.NoError(t, db.DeleteRange(start, end, pebble.NoSync))
+		}
 		flush := func(t *rapid.T) {
 			start, end := drawSpan(t)
 			for range 60 {
 				switch key := allKeys[random.IntN(len(allKeys))]; {
 				case key < string(start) || key >= string(end):
+				case random.IntN(20) == 0:
+					deleteRange(t)
 				case random.IntN(3) == 0:
 					require.NoError(t, db.Delete([]byte(key), pebble.NoSync))
 				default:
@@ -80,7 +86,11 @@ func TestIndexMatchesPebble(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"flush":       flush,
 			"flush again": flush,
-			"snapshot":    func(*rapid.T) { snapshots = append(snapshots, db.NewSnapshot()) },
+			"flush only a tombstone": func(t *rapid.T) {
+				deleteRange(t)
+				require.NoError(t, db.Flush())
+			},
+			"snapshot": func(*rapid.T) { snapshots = append(snapshots, db.NewSnapshot()) },
 			"compact": func(t *rapid.T) {
 				start, end := drawSpan(t)
 				require.NoError(t, db.Compact(t.Context(), start, end, false))

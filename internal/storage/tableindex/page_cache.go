@@ -141,6 +141,9 @@ func (c *pageCache) evictLocked(freeBytes int64, stepCount int) {
 		if c.pageIndex++; c.tableIndex >= len(c.tables) || c.pageIndex >= c.tables[c.tableIndex].getPageCount() {
 			c.tableIndex, c.pageIndex = min(c.tableIndex+1, len(c.tables))%len(c.tables), 0
 		}
+		if !c.tables[c.tableIndex].hasRows() {
+			continue
+		}
 		page := c.tables[c.tableIndex].getPage(c.pageIndex)
 		usage := page.getUsage()
 		useCount := usage.useCount.Load()

@@ -79,6 +79,9 @@ func (f *pagedFilter) getPinnedBytes() int {
 
 // findLine returns the page of p, and its line if that page is cached.
 func (f *pagedFilter) findLine(p *probe) (*page[byte], *[lineBytes]byte) {
+	if len(f.pages) == 0 {
+		return &emptyFilter.page, &emptyFilter.line
+	}
 	offset := uint(p.getLineOffset(f.byteCount))
 	page := &f.pages[offset/filterPageBytes]
 	if content := page.content.Load(); content != nil {
@@ -131,4 +134,10 @@ func (f *pagedFilter) recordResult(found bool) {
 	} else if !found && count > 0 {
 		f.foundCount.Store(0)
 	}
+}
+
+// emptyFilter stands for the filter of a table without rows, which has none.
+var emptyFilter struct {
+	page page[byte]
+	line [lineBytes]byte
 }

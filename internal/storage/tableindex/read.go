@@ -31,15 +31,19 @@ func (x *Index) Get(key []byte, visit func(value []byte)) (ok bool) {
 		if err != nil {
 			return false
 		}
-		if !mayContain {
-			continue
+		if mayContain {
+			found, err := x.getFromTable(t, key, visit, &counts)
+			if _, line := loaded.filter.findLine(&p); line == nil {
+				loaded.filter.recordResult(found)
+			}
+			if found || err != nil {
+				return err == nil
+			}
 		}
-		found, err := x.getFromTable(t, key, visit, &counts)
-		if _, line := loaded.filter.findLine(&p); line == nil {
-			loaded.filter.recordResult(found)
-		}
-		if found || err != nil {
-			return err == nil
+		if len(loaded.tombstones) > 0 {
+			if _, isDeleted := loaded.tombstones.findNext(key); isDeleted {
+				break
+			}
 		}
 	}
 	return true
@@ -91,12 +95,16 @@ func (x *Index) getFromTable(t *table, key []byte, visit func(value []byte), cou
 func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool)) (resumeKey []byte, ok bool) {
 	m := merger{index: x, cursors: make([]*tableCursor, 0, 32)}
 	defer x.loader.pages.recordAccesses(&m.counts)
-	for index, from := x.findInterval(start), start; bytes.Compare(from, end) < 0; index++ {
+	for index, from := x.findInterval(start), start; bytes.Compare(from, end) < 0; {
 		to := end
 		if index+1 < len(x.intervals) && bytes.Compare(x.intervals[index+1].start, end) < 0 {
 			to = x.intervals[index+1].start
 		}
-		more, ok := m.scanInterval(x.intervals[index].tables, from, to, visit)
+		tables, partEnd, ok := x.clipInterval(x.intervals[index].tables, from, to)
+		var more bool
+		if ok {
+			more, ok = m.scanInterval(tables, from, partEnd, visit)
+		}
 		switch {
 		case !ok && m.lastKey == nil:
 			return start, false
@@ -105,7 +113,9 @@ func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool
 		case !more:
 			return nil, true
 		}
-		from = to
+		if from = partEnd; bytes.Equal(from, to) {
+			index++
+		}
 	}
 	return nil, true
 }
@@ -126,8 +136,8 @@ func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key
 		m.cursors = m.cursors[:0]
 	}()
 	for rank, t := range tables {
-		if t.load(m.index.directory) == nil {
-			return false, false
+		if !t.loaded.Load().hasRows() {
+			continue
 		}
 		cursor := m.index.newCursor(t)
 		cursor.rank, m.cursors = rank, slices.Insert(m.cursors, 0, cursor)

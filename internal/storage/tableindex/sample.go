@@ -14,7 +14,7 @@ import (
 func SampleRows(file vfs.File, info pebble.SSTableInfo, positions []float64, visit func(key, value []byte)) error {
 	defer file.Close() // it was only read
 	t, err := readMetadata(file)
-	if err != nil {
+	if err != nil || !t.hasRows() {
 		return err
 	}
 	start, end := info.Smallest.UserKey, getEndKey(info)
@@ -59,7 +59,7 @@ func (c *tableCursor) seekToShare(handle block.Handle, share float64) error {
 	byteCount = int(share * float64(byteCount))
 	for row := c.iterator.First(); row != nil; row = c.iterator.Next() {
 		if byteCount -= len(row.K.UserKey) + len(row.InPlaceValue()); byteCount < 0 {
-			c.key, c.storedValue, c.kind = row.K.UserKey, row.InPlaceValue(), row.Kind()
+			c.key, c.storedValue, c.trailer = row.K.UserKey, row.InPlaceValue(), row.K.Trailer
 			return nil
 		}
 	}

@@ -26,15 +26,19 @@ var errUnsupported = errors.New("table has an unsupported format")
 // A block's checksum does not cover a read of part of it. So readMetadata verifies each
 // block once, and computes from those bytes a checksum for each part that is read alone.
 type loadedTable struct {
-	filter pagedFilter
-	blocks pagedBlockIndex
+	filter     pagedFilter
+	blocks     pagedBlockIndex
+	tombstones tombstones
 	// cacheIndex is the table's index in pageCache.tables.
 	cacheIndex int
 }
 
 func (t *loadedTable) getPinnedBytes() int64 {
-	return int64(int(unsafe.Sizeof(*t)+unsafe.Sizeof(table{})) + t.filter.getPinnedBytes() + t.blocks.getPinnedBytes())
+	return int64(int(unsafe.Sizeof(*t)+unsafe.Sizeof(table{})) + t.filter.getPinnedBytes() + t.blocks.getPinnedBytes() + t.tombstones.getMemoryBytes())
 }
+
+// hasRows is false for a table of only tombstones, which has no page.
+func (t *loadedTable) hasRows() bool { return len(t.blocks.pages) > 0 }
 
 func (t *loadedTable) getPageCount() int { return len(t.blocks.pages) + len(t.filter.pages) }
 
@@ -66,16 +70,24 @@ func readMetadata(file vfs.File) (*loadedTable, error) {
 	}
 	format, err := reader.TableFormat()
 	attributes := reader.Attributes
+	t, hasRows := &loadedTable{}, true
+	if err == nil && attributes.Has(sstable.AttributeRangeDels) {
+		properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
+		t.tombstones, err = readTombstones(reader)
+		hasRows, err = properties.NumEntries > properties.NumRangeDeletions, errors.Join(err, propertiesErr)
+	}
 	if err = errors.Join(err, reader.Close()); err != nil {
 		return nil, err
 	}
-	if format != TableFormat || attributes.Has(sstable.AttributeRangeDels) || readable.Size() > math.MaxUint32 {
+	if format != TableFormat || readable.Size() > math.MaxUint32 {
 		return nil, errUnsupported
+	}
+	if !hasRows {
+		return t, nil
 	}
 	cursor := cursorPool.Get().(*tableCursor)
 	defer cursor.release()
 	cursor.file = file
-	t := &loadedTable{}
 	if err := t.filter.readPages(&cursor.blockReader, metaindexHandle); err != nil {
 		return nil, err
 	}

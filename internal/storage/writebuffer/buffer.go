@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
@@ -65,6 +66,9 @@ func (b *Buffer[_]) Put(key, value []byte) {
 	b.active.Put(key, value)
 	b.uncommitted.countRow(value)
 }
+
+// DeleteSpan hides the earlier rows of span, which must not be empty. It is called like Put.
+func (b *Buffer[_]) DeleteSpan(span keys.Span) { b.active.DeleteSpan(span) }
 
 // Commit shows the rows that were put to later calls of AppendViews.
 func (b *Buffer[_]) Commit() {

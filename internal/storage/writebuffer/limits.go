@@ -24,6 +24,8 @@ const (
 	MaxSealedCount = 8
 	// maxRunCount bounds the sorted runs that a scan searches in the active table.
 	maxRunCount = 10
+	// maxDeletedSpanCount bounds the list that each DeleteSpan copies.
+	maxDeletedSpanCount = 4096
 )
 
 // NeedsSeal reports whether the active table should be flushed at the monotonic time now.
@@ -36,6 +38,7 @@ func (b *Buffer[_]) NeedsSeal(now time.Duration) bool {
 	// Behind a waiting flush, another small table would free nothing, and would cost a flush and a copy of the state.
 	hasSealedRows := b.byteCount.Load() > b.activeBytes
 	return byteCount > 0 && (byteCount >= budget.TableBytes || b.active.GetRunCount() > maxRunCount ||
+		b.active.GetDeletedSpanCount() > maxDeletedSpanCount ||
 		isNodeShort && !hasSealedRows || b.surge.hasBegun(b.totalBytes, now))
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -62,13 +63,19 @@ The last cursor is printed to standard error at the end.`,
 
 func (o *globalOptions) printChanges(output *bufio.Writer, changes client.Changes) (err error) {
 	for _, event := range changes.Events {
-		name := enumname.Format(event.Kind)
+		name := strings.ReplaceAll(enumname.Format(event.Kind), " ", "_")
 		if o.output == outputJSON {
-			err = cmp.Or(err, recordjson.WriteEventLine(output, name, event.Record))
+			if event.Kind == client.EventDeleteRange {
+				err = cmp.Or(err, recordjson.WriteRangeEventLine(output, name, event.Key, event.RangeEnd))
+			} else {
+				err = cmp.Or(err, recordjson.WriteEventLine(output, name, event.Record))
+			}
 			continue
 		}
 		line := appendQuoted(append(append(output.AvailableBuffer(), name...), '\t'), []byte(event.Key))
-		if event.Kind != client.EventDelete {
+		if event.Kind == client.EventDeleteRange {
+			line = appendQuoted(append(line, '\t'), []byte(event.RangeEnd))
+		} else if event.Kind != client.EventDelete {
 			line = appendQuoted(append(line, '\t'), event.Value)
 		}
 		_, _ = output.Write(append(line, '\n')) // Flush reports the error.

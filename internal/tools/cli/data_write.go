@@ -150,15 +150,6 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func newDeleteCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "delete KEY", Short: "Delete a key", Args: cobra.ExactArgs(1)}
-	encoding := addEncodingFlag(command)
-	options.setKeyWriteAction(command, encoding, func(key string, _ []string, options []client.Option) (client.Op, error) {
-		return client.OpDelete(key, options...), nil
-	})
-	return command
-}
-
 func newIncrCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "incr KEY [DELTA]",

@@ -16,6 +16,22 @@ func WriteEventLine(output io.Writer, name string, record client.Record) error {
 	return err
 }
 
+// WriteRangeEventLine is WriteEventLine for the deletion of a range. Without an upper bound, the line has no end.
+func WriteRangeEventLine(output io.Writer, name, start, end string) error {
+	line := struct {
+		Event       string  `json:"event"`
+		Start       *string `json:"start,omitzero"`
+		StartBase64 *string `json:"start_base64,omitzero"`
+		End         *string `json:"end,omitzero"`
+		EndBase64   *string `json:"end_base64,omitzero"`
+	}{Event: name}
+	if line.Start, line.StartBase64 = encodeBytes(start); end != "" {
+		line.End, line.EndBase64 = encodeBytes(end)
+	}
+	_, err := writeEncoded(output, start, line)
+	return err
+}
+
 // WriteCursorLine writes the line that follows the events of changes.
 func WriteCursorLine(output io.Writer, changes client.Changes) error {
 	_, err := writeEncoded(output, "", struct {

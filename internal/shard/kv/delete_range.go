@@ -1,0 +1,111 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// A range delete is a chain of requests. Each deletes the part of its range that its shard owns, and
+// stores the next request as an idempotency row in the partition of its own first key. That row follows
+// the key through splits, merges, moves and backups. A retry therefore walks the same chain, whatever
+// the shards have become, and deletes only from the first request that has no row.
+
+func newDeleteRangeRow(request *pb.DeleteRangeRequest) *idempotencyRow {
+	storeKey := keys.AppendIdempotencyKey(nil, keys.Partition(request.Range().Start), request.IdempotencyKey)
+	return &idempotencyRow{hashedKey: hashKey(storeKey), fingerprint: request.ComputeFingerprint()}
+}
+
+// evaluateDeleteRange stores nothing in the retry table, because the requests of one chain may share a write ID.
+func (e *Evaluator) evaluateDeleteRange(write *Write, response *pb.Response) error {
+	if write.id.sequence != 0 && e.refuseWriteID(write, false, response) {
+		return nil
+	}
+	err := e.evaluateIdempotent(write, response)
+	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+		setRefusalOutcome(write.id.isInDoubt, response)
+	}
+	return err
+}
+
+func (e *Evaluator) deleteOwnedPart(write *Write, response *pb.Response) {
+	request := write.request.DeleteRange
+	part := request.Range().Intersect(e.keyRange)
+	if failure := cmp.Or(e.checkFeature(ids.FeatureRangeDelete), e.txns.FindRangeBlockers(part).NewFailure()); failure != nil {
+		setRejection(failure, response)
+		return
+	}
+	if !e.logRangeExpiries(write, part) {
+		setRejection(staleExpiries, response)
+		return
+	}
+	e.entry.addSpanDeletion(part.RecordSpan())
+	e.records.deleteRange(e.index, part)
+	response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, uint64(e.assignVersion())
+	if !bytes.Equal(part.End, request.End) {
+		// With the version, a later use of an expired key starts a chain of its own.
+		key := sha256.Sum256(fmt.Appendf(nil, "%x %x %d", request.IdempotencyKey, part.Start, response.Version))
+		response.Remainder = &pb.DeleteRangeRequest{
+			Start: part.End, End: bytes.Clone(request.End), AllowUnbounded: true, IsRemainder: true, IdempotencyKey: key[:],
+		}
+	}
+}
+
+// getIdempotencyWindow lets the rows of remainders outlast each retry that has found the first row of their chain.
+func (w *Write) getIdempotencyWindow() time.Duration {
+	if w.request.DeleteRange.GetIsRemainder() {
+		return 2 * pb.IdempotencyWindow
+	}
+	return pb.IdempotencyWindow
+}
+
+var versionUnknown = &pb.Failure{
+	Reason: pb.Failure_REASON_OVERLOADED, Transient: true, Message: "the shard's leader has not learned the cluster version yet",
+}
+
+// checkFeature is for a request that its gateway has allowed.
+func (e *Evaluator) checkFeature(feature ids.Feature) *pb.Failure {
+	if e.clusterVersion.Allows(feature) {
+		return nil
+	}
+	return versionUnknown
+}
+
+// RangeExpiries names the watched records whose expiries a range delete may have to log first.
+type RangeExpiries struct {
+	Watched keys.RangeSet
+	// Keys has those that the leader had written when the fetch began, and that expire by CompleteThrough. The earliest come first.
+	Keys            [][]byte
+	CompleteThrough ids.Timestamp
+}
+
+// logRangeExpiries reports whether it has logged every expiry that the deletion of part would hide.
+func (e *Evaluator) logRangeExpiries(write *Write, part keys.Range) bool {
+	if write.RangeExpiries == nil {
+		return true
+	}
+	replaced := Write{watched: slices.Clip(write.watched)}
+	for effect := range e.records.iterateRange(part) {
+		if effect.isExpired(e.entry.LogTime) && write.RangeExpiries.Watched.Contains(effect.key) {
+			replaced.watched = append(replaced.watched, watchedRecord{hashedKey: effect.hashedKey})
+		}
+	}
+	return e.logReplacedExpiries(&replaced) && e.entry.LogTime <= write.RangeExpiries.CompleteThrough
+}
+
+// addSpanDeletion requires EntryFormatCompact.
+func (b *entryBuilder) addSpanDeletion(span keys.Span) {
+	flagsOffset := len(b.effects)
+	b.addEffect(span.Start, record{})
+	b.effects[flagsOffset] = effectIsSpanDeletion
+	b.effects, b.byteCount = protowire.AppendBytes(b.effects, span.End), b.byteCount+len(span.End)
+}
