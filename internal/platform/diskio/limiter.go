@@ -168,9 +168,9 @@ func (l *limiter) getPieceBytes() int {
 	return maxPieceBytes
 }
 
-// getReadAheadBytes returns the size of a background read behind which no other is queued. While the disk has never
-// delayed a request, it is large: each read leaves the disk idle, and on a saturated core also costs its task a turn.
-func (l *limiter) getReadAheadBytes() int {
+// getLargePieceBytes returns the size of a piece of a whole file's transfer. While the disk needs no pacing,
+// it is large: each piece leaves the disk idle for a moment, and on a saturated core also costs its task a turn.
+func (l *limiter) getLargePieceBytes() int {
 	const pacedPieceCount, unpacedPieceCount = 2, 8
 	pieceBytes := l.getPieceBytes()
 	l.mu.Lock()

@@ -64,6 +64,9 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 	}
 	for count < len(data) && err == nil {
 		pieceBytes := f.limiter.getPieceBytes()
+		if f.category == IdleCategory {
+			pieceBytes = f.limiter.getLargePieceBytes()
+		}
 		piece := data[count:min(count+pieceBytes, len(data))]
 		f.limiter.admitPiece(len(piece), f.getTurnCount())
 		var pieceCount int

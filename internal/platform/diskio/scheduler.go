@@ -14,6 +14,8 @@ const (
 	LogCategory vfs.DiskWriteCategory = "raft-log"
 	// CompactionCategory is Pebble's mark on the output of compactions, whose writes go last.
 	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// IdleCategory marks a file that is written while the node serves hardly any request.
+	IdleCategory vfs.DiskWriteCategory = "idle"
 
 	manifestCategory vfs.DiskWriteCategory = "pebble-manifest"
 )

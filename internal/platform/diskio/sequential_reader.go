@@ -30,17 +30,23 @@ func (f *sequentialReader) readAligned(buffer []byte, offset int64) (count int, 
 	}
 	buffer = buffer[:min(int64(len(buffer)), max(info.Size()-offset, 0)&^(directAlignment-1))]
 	for count < len(buffer) && err == nil {
-		part, start := buffer[count:min(count+f.limiter.getReadAheadBytes(), len(buffer))], offset+int64(count)
+		part, start := buffer[count:min(count+f.limiter.getLargePieceBytes(), len(buffer))], offset+int64(count)
 		if !f.hasMissed {
-			if isCached, _ := readCached(f.File, part, start); isCached { // The next read repeats an error.
-				count += len(part)
-				continue
-			}
+			// A miss starts to fill the page cache with all that was requested, so one page stands for the part.
+			isCached, _ := readCached(f.File, part[:directAlignment], start) // The next read repeats an error.
+			f.hasMissed = !isCached
+		}
+		var partCount int
+		if f.hasMissed {
+			f.limiter.admitPiece(len(part), 1)
+			partCount, err = readDirect(f.File, part, start)
+		} else if isCached, _ := readCached(f.File, part, start); isCached {
+			partCount = len(part)
+		} else {
+			f.limiter.admitPiece(len(part), 1)
+			partCount, err = f.File.ReadAt(part, start)
 			f.hasMissed = true
 		}
-		f.limiter.admitPiece(len(part), 1)
-		var partCount int
-		partCount, err = readDirect(f.File, part, start)
 		count += partCount
 	}
 	return count, err

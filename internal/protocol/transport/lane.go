@@ -213,7 +213,7 @@ func (l *lane) takeFrame(batch *peerpb.MessageBatch) (size int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, queued := range l.queue {
-		if len(batch.Messages) > 0 && size+queued.size > maxFrameBytes {
+		if len(batch.Messages) > 0 && (size+queued.size > maxFrameBytes || isRetained(queued.message) != isRetained(batch.Messages[0])) {
 			break
 		}
 		batch.Messages = append(batch.Messages, queued.message)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -20,6 +21,8 @@ const (
 	syncBytes = 512 << 10
 	// burstDuration of the rate may be pulled at once. It also absorbs timer latency.
 	burstDuration = 10 * time.Millisecond
+	// A sync takes longer than the transfer of a flush's file, so parallelSyncCount overlap.
+	parallelSyncCount = 4
 	// maxUnverifiedCount bounds the open files, and keeps them in the page cache until they are verified.
 	maxUnverifiedCount = 16
 )
@@ -216,13 +219,13 @@ func (r *receiver) writeChunks() error {
 	return r.verifyOrInstall()
 }
 
-// verifyOrInstall verifies the next complete file, and installs the store after the last.
+// verifyOrInstall verifies the complete files, and installs the store after the last.
 func (r *receiver) verifyOrInstall() error {
 	switch {
 	case r.isBusy:
 	case r.verifiedCount < len(r.offer.Files):
-		if r.firstChunks[r.verifiedCount+1] <= r.nextWrite {
-			r.verifyNextFile()
+		if len(r.unsynced) > 0 {
+			r.verifyFiles()
 		}
 	case !r.offer.IsProvisional:
 		return r.rereadAndInstall(ListFileNames(r.offer))
@@ -230,22 +233,24 @@ func (r *receiver) verifyOrInstall() error {
 	return nil
 }
 
-// verifyNextFile syncs a file while the next arrives, and checks the checksums of its blocks.
+// verifyFiles syncs the complete files while the next arrive, and checks the checksums of their blocks.
 // Those are as old as the table, whereas a chunk's covers only the way from the sender's memory.
-func (r *receiver) verifyNextFile() {
-	path, spans := r.FS.PathJoin(r.getDirectory(), r.offer.Files[r.verifiedCount].Name), r.offer.Shard.Range().Spans()
-	file := r.unsynced[0]
-	r.unsynced = r.unsynced[1:]
+func (r *receiver) verifyFiles() {
+	files, described, directory, spans := r.unsynced, r.offer.Files[r.verifiedCount:], r.getDirectory(), r.offer.Shard.Range().Spans()
+	r.unsynced = nil
 	r.runStep(func(done func(error)) {
-		r.Runtime.Go(func() {
-			err := errors.Join(file.Sync(), file.Close())
-			if err == nil {
-				err = r.VerifyFile(path, spans)
+		env.ForEach(r.Runtime, len(files), parallelSyncCount, func(index int) error {
+			err := errors.Join(files[index].Sync(), files[index].Close())
+			if files[index] = nil; err != nil {
+				return err
 			}
+			return r.VerifyFile(r.FS.PathJoin(directory, described[index].Name), spans)
+		}, func(err error) {
+			closeFiles(files)
 			done(err)
 		})
 	}, func() error {
-		r.verifiedCount++
+		r.verifiedCount += len(files)
 		r.pull()
 		return r.verifyOrInstall()
 	})
@@ -284,7 +289,11 @@ func (r *receiver) writeChunk(chunk *peerpb.SnapshotChunk) error {
 	digest := r.digests[described.Name]
 	if offset == 0 {
 		digest = fileDigest{}
-		file, err := r.FS.Create(r.FS.PathJoin(r.getDirectory(), described.Name), vfs.WriteCategoryUnspecified)
+		category := vfs.WriteCategoryUnspecified
+		if r.pacer.isUnlimited {
+			category = diskio.IdleCategory
+		}
+		file, err := r.FS.Create(r.FS.PathJoin(r.getDirectory(), described.Name), category)
 		if err != nil {
 			return err
 		}
@@ -299,12 +308,17 @@ func (r *receiver) writeChunk(chunk *peerpb.SnapshotChunk) error {
 	return nil
 }
 
-func (r *receiver) cleanUp(error) {
-	for _, file := range append(r.unsynced, r.file) {
+// closeFiles skips nil. The others are about to be deleted.
+func closeFiles(files []vfs.File) {
+	for _, file := range files {
 		if file != nil {
-			_ = file.Close() // it is about to be deleted
+			_ = file.Close()
 		}
 	}
+}
+
+func (r *receiver) cleanUp(error) {
+	closeFiles(append(r.unsynced, r.file))
 	if !r.isInstalled && r.early != nil {
 		r.removeDirectory(r.getDirectory())
 	}

@@ -8,9 +8,10 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/env"
 )
 
 const (
@@ -46,19 +47,14 @@ func (r *receiver) rereadAndInstall(names []string) error {
 		batch = names[:min(idleRereadCount, len(names))]
 	}
 	r.runStep(func(done func(error)) {
-		results := make([]error, len(batch))
-		var finishedCount atomic.Int64
-		for index, name := range batch {
-			path, expected := r.FS.PathJoin(r.getDirectory(), name), r.digests[name]
-			r.Runtime.Go(func() {
-				if results[index] = checkFileDigest(r.FS, path, expected); results[index] != nil {
-					r.Logger.Warn("discarding a received snapshot", "error", results[index])
-				}
-				if int(finishedCount.Add(1)) == len(batch) {
-					done(errors.Join(results...))
-				}
-			})
-		}
+		directory := r.getDirectory()
+		env.ForEach(r.Runtime, len(batch), len(batch), func(index int) error {
+			err := checkFileDigest(r.FS, r.FS.PathJoin(directory, batch[index]), r.digests[batch[index]])
+			if err != nil {
+				r.Logger.Warn("discarding a received snapshot", "error", err)
+			}
+			return err
+		}, done)
 	}, func() error { return r.rereadAndInstall(names[len(batch):]) })
 	return nil
 }

@@ -69,6 +69,10 @@ func (f *Factory) PrepareCopy(fs vfs.FS, path string, span keys.Span, isPartial 
 }
 
 func (f *Factory) planCopy(c *Copy, source *suffixCache, isPartial bool) error {
+	const usualMetadataDivisor = 40
+	if err := source.extendTo(source.start - source.start/usualMetadataDivisor); err != nil {
+		return err
+	}
 	var layout rowLayout
 	if err := visitTable(&checkedFile{File: source, path: c.path}, sstable.ReaderOptions{}, func(reader *sstable.Reader) (err error) {
 		layout, err = readMetadata(source, reader)
