@@ -45,6 +45,8 @@ type call struct {
 	// waitElement is set while the call waits for a connection.
 	waitElement *list.Element
 	waitKey     waitKey
+	// roomWaitStart is when the call last began to wait for room under an InFlightLimit.
+	roomWaitStart time.Duration
 
 	wakeAt        time.Duration
 	scheduleIndex int

@@ -25,8 +25,10 @@ func (c *call) isWaitingForRoom() bool { return c.waitElement != nil && c.waitKe
 
 // recordAnswer takes a node's response to call's current attempt.
 func (d *dispatcher) recordAnswer(call *call, response *pb.Response, now time.Duration) {
-	if response.Failure.GetReason() == ReasonOverloaded && call.limit != nil && call.limit.IsDraining() {
-		response.Failure.Transient = true
+	if failure := response.Failure; failure.GetReason() == ReasonOverloaded && !failure.Transient && call.limit != nil {
+		if failure.Transient = call.limit.IsDraining(); !failure.Transient {
+			call.limit.Backlog.RecordOverload(call.getTimeout(), now)
+		}
 	}
 	d.releaseRoom(call, response, now)
 }
@@ -40,12 +42,12 @@ func (d *dispatcher) claimRoom(call *call, now time.Duration) bool {
 	if call.attemptID == 0 && !call.isWaitingForRoom() {
 		limit.CountRequest(call.RequestBytes, now)
 	}
-	if !limit.HasRoom(now) {
-		d.waitForRoom(call, limit, now)
+	if failure := checkRoomWait(call, limit, now); failure != nil {
+		d.refuseAttempt(call, failure, now)
 		return false
 	}
-	if call.isWaitingForRoom() && retry.IsTooLate(call.getTimeout(), call.deadline-now) {
-		d.abortCall(call, "timed out")
+	if !limit.HasRoom(now) {
+		d.waitForRoom(call, limit, now)
 		return false
 	}
 	limit.BeginAttempt(call.RequestBytes)
@@ -53,17 +55,27 @@ func (d *dispatcher) claimRoom(call *call, now time.Duration) bool {
 	return true
 }
 
-// waitForRoom queues call, unless the client's own backlog is an overload by the rule of a node's.
-func (d *dispatcher) waitForRoom(waiting *call, limit *retry.InFlightLimit, now time.Duration) {
-	key, waitingCount, delay := waitKey{limit: limit}, 0, time.Duration(0)
-	if queue := d.waiting.queues[key]; queue != nil {
-		waitingCount, delay = queue.Len(), now-queue.Front().Value.(*call).start
+// checkRoomWait returns why a call may wait no longer for room under limit, or nil.
+func checkRoomWait(call *call, limit *retry.InFlightLimit, now time.Duration) *pb.Failure {
+	if !call.isWaitingForRoom() {
+		return nil
 	}
-	if !waiting.isWaitingForRoom() && limit.Backlog.Refuses(waiting.getTimeout(), waitingCount, delay, now) {
-		d.refuseAttempt(waiting, admission.OverloadedFailure, now)
-	} else {
-		d.waiting.addCallWithKey(waiting, key, now)
+	wait, maxWait := now-call.roomWaitStart, call.deadline-retry.GetLastAttemptTime(call.getTimeout())-call.roomWaitStart
+	if call.waitKey.limit == limit {
+		limit.Backlog.RecordDelay(wait, now)
 	}
+	return limit.Backlog.CheckWait(wait, maxWait, call.getTimeout(), now)
+}
+
+func (d *dispatcher) waitForRoom(call *call, limit *retry.InFlightLimit, now time.Duration) {
+	key := waitKey{limit: limit}
+	if d.waiting.queues[key] == nil {
+		limit.Backlog.RecordDelay(0, now)
+	}
+	if !call.isWaitingForRoom() {
+		call.roomWaitStart = now
+	}
+	d.waiting.addCallWithKey(call, key, now)
 }
 
 // refuseAttempt ends call's next attempt unsent, as its shard would.

@@ -152,7 +152,7 @@ func Open(options Options) (_ *Node, err error) {
 		FS: options.FS, Layout: layout, Host: replicaHost{n},
 		Versions: versioncache.New(options.Budget.VersionCacheBytes, options.Runtime.Go),
 		Budget:   options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits),
-		CreditedScheduler: replica.NewCreditedScheduler(options.Runtime, options.Budget.Limits),
+		FetchScheduler: replica.NewFetchScheduler(options.Runtime, options.Budget.Limits),
 	}
 
 	logOptions := options.Log

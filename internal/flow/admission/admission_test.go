@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -63,73 +61,6 @@ func TestQueueReturnsEachItemOnceAndServesNoneLate(t *testing.T) {
 		usedBytes, _ := pool.GetUsage()
 		require.Zero(t, usedBytes)
 	})
-}
-
-// loadModel offers and serves requests in steps of one millisecond.
-type loadModel struct {
-	queue        *Queue[testItem]
-	timeout, now time.Duration
-}
-
-type loadResult struct {
-	failureCounts             map[*pb.Failure]int
-	servedCount, expiredCount int
-	maxDelay                  time.Duration
-}
-
-func newLoadModel(timeout time.Duration, poolBytes int64) *loadModel {
-	return &loadModel{queue: NewQueue[testItem](budget.NewPool(poolBytes)), timeout: timeout, now: time.Hour}
-}
-
-func (m *loadModel) run(duration time.Duration, arrivalRate, serviceRate int) (result loadResult) {
-	result.failureCounts = map[*pb.Failure]int{}
-	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
-		m.queue.Update(m.now)
-		for range arrivalRate {
-			result.failureCounts[m.queue.Push(testItem{Deadline: Deadline{Arrival: m.now, Timeout: m.timeout}})]++
-		}
-		served, _, expired := m.queue.Pop(serviceRate, math.MaxInt, m.now)
-		result.expiredCount += len(expired)
-		if result.servedCount += len(served); len(served) > 0 {
-			result.maxDelay = max(result.maxDelay, m.now-served[0].Arrival)
-		}
-	}
-	return result
-}
-
-// At 90% of capacity, the backlog takes far longer than the timeout to drain.
-func TestDrainingBacklogIsNoOverload(t *testing.T) {
-	for _, arrivalRate := range []int{5, 9} {
-		m := newLoadModel(10*time.Second, 1<<30)
-		stall, recovery := m.run(MaxWait, arrivalRate, 0), m.run(time.Minute, arrivalRate, 10)
-		require.Equal(t, arrivalRate*63_000, recovery.servedCount, "%+v %+v", stall, recovery)
-	}
-}
-
-func TestFullQueueIsNoOverloadUntilItOutlastsTheTimeout(t *testing.T) {
-	m := newLoadModel(10*time.Second, 1<<20)
-	early := m.run(9*time.Second, 20, 1)
-	require.Positive(t, early.failureCounts[FullFailure])
-	require.Zero(t, early.failureCounts[OverloadedFailure])
-	require.Less(t, m.queue.Len()*RequestOverheadBytes, 1<<20)
-	require.Positive(t, m.run(2*time.Second, 20, 1).failureCounts[OverloadedFailure])
-}
-
-func TestOverloadKeepsGoodputAndShortDelayAndEndsAtOnce(t *testing.T) {
-	for _, timeout := range []time.Duration{0, 200 * time.Millisecond, 10 * time.Second} {
-		for _, arrivalRate := range []int{12, 20, 100} {
-			m := newLoadModel(timeout, 1<<30)
-			require.Equal(t, 200_000, m.run(20*time.Second, arrivalRate, 10).servedCount)
-			overload := m.run(20*time.Second, arrivalRate, 10)
-			require.Equal(t, 200_000, overload.servedCount)
-			require.Zero(t, overload.expiredCount)
-			require.Less(t, overload.maxDelay, min(max(timeout, unstatedTimeout)/4, 220*time.Millisecond))
-
-			m.run(50*time.Millisecond, 5, 10)
-			require.Zero(t, m.run(time.Second, 5, 10).failureCounts[OverloadedFailure])
-			require.Zero(t, m.run(time.Second, 5, 10).maxDelay)
-		}
-	}
 }
 
 func TestTransitCoversBothWaysWhateverTheClocksOffset(t *testing.T) {

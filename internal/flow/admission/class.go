@@ -23,6 +23,9 @@ const (
 	maxCheapKeyCount   = 128
 )
 
+// IsWrite reports whether c is SmallWrites or LargeWrites.
+func (c Class) IsWrite() bool { return c <= LargeWrites }
+
 // GetClass returns the class of request, whose Item.GetSize is size.
 func GetClass(request *pb.Request, size int) Class {
 	switch kind := request.Kind(); {

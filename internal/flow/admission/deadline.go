@@ -4,9 +4,9 @@
 //
 //   - A request waits until only the last quarter of its timeout is left. Any stage
 //     then refuses it, so no work is done for a caller who has gone (Deadline).
-//   - A backlog costs only latency until it has stood, without draining, for longer
-//     than a request's timeout. It is then an overload, and the request is refused
-//     unless its wait would be short (Queue).
+//   - A backlog waits for credit outside its leader, and costs only latency until it has
+//     stood, without draining, for about a request's timeout. It is then an overload, and
+//     the request is refused unless its wait is short (Backlog).
 //   - Shards share the node's cores by the time that their work takes (Scheduler).
 //
 // All times are readings of one monotonic clock. See journal/admission.md.
@@ -30,9 +30,10 @@ type Deadline struct {
 	Arrival time.Duration
 	// Timeout counts from Arrival. It is zero if the caller did not state one.
 	Timeout time.Duration
-	// IsForwarded says that another node has sent the request. If it HasCredit, that
-	// node keeps the excess of an overload to itself, so no Queue refuses the request as such.
-	IsForwarded, HasCredit bool
+	// CreditWait is how long the request has waited for credit in this node, which does not count against MaxWait.
+	CreditWait time.Duration
+	// IsForwarded says that another node has sent the request.
+	IsForwarded bool
 }
 
 // NewDeadline returns the Deadline of a request with the given remaining_ms.
@@ -42,10 +43,11 @@ func NewDeadline(arrival time.Duration, remainingMs uint32) Deadline {
 
 // GetExpiry returns the last time at which the request's execution may start.
 func (d Deadline) GetExpiry() time.Duration {
-	if d.HasCredit { // Its response must also pass a gateway that may be saturated.
+	if d.IsForwarded { // Its response must also pass a gateway that may be saturated.
 		return d.Arrival + min(cmp.Or(d.Timeout/2, MaxWait), MaxWait)
 	}
-	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, MaxWait), MaxWait)
+	maxWait := d.CreditWait + MaxWait
+	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, maxWait), maxWait)
 }
 
 // GetRemainingMs returns the remaining_ms with which to send the request on.

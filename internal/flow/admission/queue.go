@@ -34,11 +34,9 @@ type Queue[T Item] struct {
 	byteCount int
 	// No entry expires before nextExpiry.
 	nextExpiry time.Duration
-	backlog    Backlog
 
 	// As of the last Update.
 	account        *budget.Account
-	threshold      Threshold
 	isFull, isLong bool
 }
 
@@ -62,30 +60,17 @@ func (q *Queue[T]) GetDelay(now time.Duration) time.Duration {
 	return now - q.entries[0].arrival
 }
 
-// Update charges the queue's memory, and returns the threshold of the following Push calls.
-func (q *Queue[T]) Update(now time.Duration) Threshold {
+// Update charges the queue's memory, and decides whether the following Push calls find room.
+func (q *Queue[T]) Update(now time.Duration) {
 	q.account.Set(q.byteCount)
 	q.isFull = !q.account.HasRoom(0)
 	q.isLong = len(q.entries) > longQueueCount && q.GetDelay(now) > maxOverloadWait
-	q.threshold = q.backlog.update(q.byteCount, q.GetDelay(now), now)
-	return q.threshold
-}
-
-// Pause marks the present delay as deliberate, so that it starts no overload.
-func (q *Queue[T]) Pause(now time.Duration) {
-	if now >= q.backlog.refusingUntil {
-		q.backlog.start = now
-	}
 }
 
 // Push appends item, or returns why it is refused.
 func (q *Queue[T]) Push(item T) *pb.Failure { return q.push(item, item.GetDeadline(), item.GetSize()) }
 
 func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
-	if !deadline.HasCredit && q.threshold.refusesDeadline(deadline) {
-		q.backlog.recordRefusal()
-		return OverloadedFailure
-	}
 	if q.isFull {
 		return FullFailure
 	}
@@ -98,12 +83,11 @@ func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 
 // Requeue returns items that Pop gave out, and that were not served, to the head.
 func (q *Queue[T]) Requeue(items []T) {
-	entries, previousBytes := make([]entry[T], len(items)), q.byteCount
+	entries := make([]entry[T], len(items))
 	for index, item := range items {
 		entries[index] = q.addEntry(item, item.GetDeadline(), item.GetSize())
 	}
 	q.entries = slices.Insert(q.entries, 0, entries...)
-	q.backlog.servedBytes = max(q.backlog.servedBytes-float64(q.byteCount-previousBytes), 0)
 }
 
 // addEntry counts an entry, which the caller must insert.
@@ -127,7 +111,6 @@ func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, siz
 			items, size = append(items, next.item), size+next.size
 		}
 	}
-	q.backlog.servedBytes += float64(size + len(items)*RequestOverheadBytes)
 	clear(q.entries[:count])
 	switch rest := q.entries[count:]; {
 	case len(rest) > 0 && len(rest) <= count:

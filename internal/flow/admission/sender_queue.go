@@ -9,22 +9,13 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
-// In an overload, a request waits for credit for its timeout divided by senderWaitDivisor, up to maxOverloadWait.
-const senderWaitDivisor = 8
-
-// SenderQueue holds requests that wait to be forwarded, in order of their arrival in the node.
-//
-// A request waits for up to half of its timeout, which leaves the other half to its leader. Once
-// requests have kept expiring for as long again, the backlog is an overload, and they wait only
-// briefly. The oldest are refused, not the newest: credit returns in bursts, which a short queue
-// could not fill. A SenderQueue is not safe for concurrent use.
+// SenderQueue holds requests that wait for credit, in order of their arrival in the node. Outside an
+// overload, a request waits for up to half of its timeout, which leaves the other half to its
+// leader. A SenderQueue is not safe for concurrent use.
 type SenderQueue[T Item] struct {
 	items   []T
 	account *budget.Account
-	// From refusalStart to refusalTime, no refusalMemory has passed without a refusal.
-	refusalStart, refusalTime time.Duration
-	// expiredWait is the longest wait of a request that has expired in that period.
-	expiredWait time.Duration
+	backlog Backlog
 }
 
 // Refusal is a request that has left a SenderQueue unsent.
@@ -41,11 +32,20 @@ func NewSenderQueue[T Item](pool *budget.Pool) *SenderQueue[T] {
 // Len returns the number of requests.
 func (q *SenderQueue[T]) Len() int { return len(q.items) }
 
-// HasRoom reports whether there is memory for more requests.
-func (q *SenderQueue[T]) HasRoom() bool { return q.account.HasRoom(0) }
 
-// Push adds items, which are in order of arrival. Those that were sent back, or whose forward was lost, may be older than the queue.
-func (q *SenderQueue[T]) Push(items []T) {
+// Push adds items, which are in order of arrival, or refuses them for lack of memory.
+// Those that were sent back, or whose forward was lost, may be older than the queue.
+func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[T]) {
+	if len(q.items) == 0 {
+		q.backlog.RecordDelay(0, now)
+	}
+	if !q.account.HasRoom(0) {
+		q.backlog.recordFullQueue(now)
+		for _, item := range items {
+			refusals = append(refusals, Refusal[T]{item, FullFailure})
+		}
+		return refusals
+	}
 	olderCount := 0
 	for _, item := range items {
 		if q.account.Add(item.GetSize() + RequestOverheadBytes); len(q.items) > 0 && item.GetDeadline().Arrival < q.items[0].GetDeadline().Arrival {
@@ -53,10 +53,14 @@ func (q *SenderQueue[T]) Push(items []T) {
 		}
 	}
 	q.items = append(slices.Insert(q.items, 0, items[:olderCount]...), items[olderCount:]...)
+	return nil
 }
 
 // PopWhile removes the oldest requests up to the first that fails predicate. It passes over those that have waited too long.
 func (q *SenderQueue[T]) PopWhile(predicate func(T) bool, now time.Duration) (items []T, refusals []Refusal[T]) {
+	if len(q.items) > 0 {
+		q.backlog.RecordDelay(now-q.items[0].GetDeadline().Arrival, now)
+	}
 	for _, item := range q.items {
 		if failure := q.checkWait(item.GetDeadline(), now); failure != nil {
 			refusals = append(refusals, Refusal[T]{item, failure})
@@ -75,6 +79,7 @@ func (q *SenderQueue[T]) PopWhile(predicate func(T) bool, now time.Duration) (it
 
 // RemoveLate removes the requests that have waited too long, wherever they are.
 func (q *SenderQueue[T]) RemoveLate(now time.Duration) (refusals []Refusal[T]) {
+	_, refusals = q.PopWhile(func(T) bool { return false }, now)
 	q.items = slices.DeleteFunc(q.items, func(item T) bool {
 		failure := q.checkWait(item.GetDeadline(), now)
 		if failure != nil {
@@ -95,23 +100,20 @@ func (q *SenderQueue[T]) RemoveAll() (items []T) {
 
 func (q *SenderQueue[T]) releaseMemory(item T) { q.account.Add(-item.GetSize() - RequestOverheadBytes) }
 
-// checkWait returns why a request with deadline may wait no longer, and records that refusal, or returns nil.
-func (q *SenderQueue[T]) checkWait(deadline Deadline, now time.Duration) (failure *pb.Failure) {
-	if now-q.refusalTime > refusalMemory || q.expiredWait == 0 {
-		q.refusalStart, q.expiredWait = now, 0
+func (q *SenderQueue[T]) checkWait(deadline Deadline, now time.Duration) *pb.Failure {
+	maxWait := min(cmp.Or(deadline.Timeout/2, MaxWait), MaxWait)
+	return q.backlog.CheckWait(now-deadline.Arrival, maxWait, cmp.Or(deadline.Timeout, unstatedTimeout), now)
+}
+
+// GetRefusedTimeout returns the longest timeout that the queue is refusing as an overload, or zero.
+func (q *SenderQueue[T]) GetRefusedTimeout(now time.Duration) time.Duration {
+	if now >= q.backlog.refusingUntil {
+		return 0
 	}
-	timeout, wait := cmp.Or(deadline.Timeout, 2*MaxWait), now-deadline.Arrival
-	maxWait := min(timeout/2, MaxWait)
-	// That much shorter timeouts expire says nothing about this one.
-	isOverloaded := now-q.refusalStart > timeout/2 && maxWait < 2*q.expiredWait
-	switch {
-	case isOverloaded && wait > min(timeout/senderWaitDivisor, maxOverloadWait):
-		failure = OverloadedFailure
-	case wait > maxWait:
-		failure, q.expiredWait = ExpiredFailure, max(q.expiredWait, maxWait)
-	default:
-		return nil
-	}
-	q.refusalTime = now
-	return failure
+	return q.backlog.getOverloadedTimeout(now)
+}
+
+// RecordRefusal notes that requests within GetRefusedTimeout were refused before they reached the queue.
+func (q *SenderQueue[T]) RecordRefusal(now time.Duration) {
+	q.backlog.refusingUntil = now + refusalMemory
 }

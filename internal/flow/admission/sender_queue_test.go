@@ -39,7 +39,7 @@ func (m *senderModel) run(duration time.Duration, burstCount int, timeouts ...ti
 	for end := m.now + duration; m.now < end; {
 		m.now += time.Millisecond
 		for _, timeout := range timeouts {
-			m.queue.Push([]unsentRequest{{Deadline{Arrival: m.now, Timeout: timeout}}})
+			m.queue.Push([]unsentRequest{{Deadline{Arrival: m.now, Timeout: timeout}}}, m.now)
 		}
 		freeCount := 0
 		if m.now%burstInterval == 0 {
@@ -67,7 +67,7 @@ func TestOverloadedSenderFillsEachBurstOfCreditWithFreshRequests(t *testing.T) {
 		overload := m.run(10*time.Second, 25, timeout)
 		require.Equal(t, 5000, overload.sentCount)
 		require.Equal(t, map[*pb.Failure]int{OverloadedFailure: 5000}, overload.failureCounts)
-		require.LessOrEqual(t, overload.maxWait, min(timeout/senderWaitDivisor, maxOverloadWait))
+		require.LessOrEqual(t, overload.maxWait, min(timeout/overloadWaitDivisor, maxOverloadWait))
 	}
 }
 
@@ -95,7 +95,7 @@ func TestSenderQueueReleasesItsMemory(t *testing.T) {
 
 func TestLongQueueOfLeaderRefusesForwardsRetryably(t *testing.T) {
 	queue := NewQueue[unsentRequest](budget.NewPool(1 << 30))
-	forwarded := unsentRequest{Deadline{Timeout: 10 * time.Second, IsForwarded: true, HasCredit: true}}
+	forwarded := unsentRequest{Deadline{Timeout: 10 * time.Second, IsForwarded: true}}
 	for range 2 * longQueueCount {
 		queue.Update(0)
 		require.Nil(t, queue.Push(forwarded))
@@ -105,11 +105,3 @@ func TestLongQueueOfLeaderRefusesForwardsRetryably(t *testing.T) {
 	require.Nil(t, queue.Push(unsentRequest{Deadline{Timeout: 10 * time.Second}}))
 }
 
-func TestOverloadedLeaderRefusesNoRequestWithCredit(t *testing.T) {
-	queue, request := NewQueue[unsentRequest](budget.NewPool(1<<30)), unsentRequest{Deadline{Timeout: time.Second}}
-	require.Nil(t, queue.Push(request))
-	queue.Update(2 * time.Second)
-	require.Equal(t, OverloadedFailure, queue.Push(request))
-	request.HasCredit = true
-	require.Nil(t, queue.Push(request))
-}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -15,17 +16,8 @@ type WriteQueue[T Item] struct {
 	queues [2]*Queue[T]
 	// smallLead is the cost served of small writes minus that of large ones, while both wait.
 	smallLead int
-	policy    WritePolicy
-	// refusingUntil is refusalMemory after the last refusal by policy.
-	updateTime, refusingUntil time.Duration
-}
-
-// WritePolicy is the state by which a WriteQueue refuses. Other tasks apply a copy of
-// it, so that the excess of an overload never reaches the queue's own task.
-type WritePolicy struct {
-	// lateThresholds apply to writes that have waited to be read.
-	thresholds, lateThresholds [2]Threshold
-	execution                  Threshold
+	// minTimeout is the last result of Execution.Update.
+	minTimeout time.Duration
 }
 
 // EncodedWrite is what a server knows of a write before it decodes it.
@@ -38,16 +30,12 @@ type EncodedWrite struct {
 	IsLate bool
 }
 
-// CheckWrite returns why a write is refused, or nil. An overloaded shard refuses one that
-// isLate even if its own queue is short, which gives the CPU to the late reader.
-func (p *WritePolicy) CheckWrite(size int, remainingMs uint32, isLate bool) *pb.Failure {
-	switch class := getWriteClass(size); {
-	case p.thresholds[class].Refuses(remainingMs), isLate && p.lateThresholds[class].Refuses(remainingMs):
-		return OverloadedFailure
-	case remainingMs != 0 && p.execution.Refuses(remainingMs):
-		return TooSlowFailure
-	}
-	return nil
+// GetClass returns the write's class.
+func (w EncodedWrite) GetClass() Class { return getWriteClass(w.Size) }
+
+// GetTimeout returns the timeout by which a Backlog would judge the write.
+func (w EncodedWrite) GetTimeout() time.Duration {
+	return cmp.Or(NewDeadline(0, w.RemainingMs).Timeout, unstatedTimeout)
 }
 
 // NewWriteQueue returns an empty WriteQueue whose memory comes from pool.
@@ -65,67 +53,19 @@ func (w *WriteQueue[T]) GetDelay(now time.Duration) time.Duration {
 
 // Update takes the number of writes that have left the queue and are unanswered, and the age of the oldest.
 func (w *WriteQueue[T]) Update(executingCount int, age, now time.Duration) {
-	w.updateTime, w.policy.execution = now, w.Execution.Update(executingCount, age, now)
-	for class, queue := range w.queues {
-		w.policy.thresholds[class], w.policy.lateThresholds[class] = queue.Update(now), 0
-		if now < queue.backlog.refusingUntil {
-			w.policy.lateThresholds[class] = Threshold(now - queue.backlog.start)
-		}
-	}
-}
-
-// SetNetworkDelay takes the time by which round trips to the followers have grown. A backlog
-// is no overload until the windows of replication have had a few of them to grow too.
-func (w *WriteQueue[T]) SetNetworkDelay(delay time.Duration) {
-	const roundTripCount = 8
+	w.minTimeout = w.Execution.Update(executingCount, age, now)
 	for _, queue := range w.queues {
-		queue.backlog.graceDuration = roundTripCount * delay
+		queue.Update(now)
 	}
-}
-
-// CopyPolicy returns nil unless the queue has refused a write recently.
-func (w *WriteQueue[T]) CopyPolicy() *WritePolicy {
-	if w.updateTime >= w.refusingUntil {
-		return nil
-	}
-	return new(w.policy)
-}
-
-// RecordOverload notes that a copy of the policy has refused writes with OverloadedFailure.
-func (w *WriteQueue[T]) RecordOverload() {
-	w.refusingUntil = w.updateTime + refusalMemory
-	for class, queue := range w.queues {
-		if w.policy.thresholds[class]+w.policy.lateThresholds[class] > 0 {
-			queue.backlog.recordRefusal()
-		}
-	}
-}
-
-// Pause is Queue.Pause.
-func (w *WriteQueue[T]) Pause(now time.Duration) {
-	w.queues[SmallWrites].Pause(now)
-	w.queues[LargeWrites].Pause(now)
 }
 
 // Push appends item, or returns why it is refused.
 func (w *WriteQueue[T]) Push(item T) *pb.Failure {
-	failure := TooSlowFailure
-	if deadline, size := item.GetDeadline(), item.GetSize(); deadline.Timeout == 0 || !w.policy.execution.refusesDeadline(deadline) {
-		failure = w.queues[getWriteClass(size)].push(item, deadline, size)
+	deadline, size := item.GetDeadline(), item.GetSize()
+	if deadline.Timeout != 0 && deadline.Timeout < w.minTimeout {
+		return TooSlowFailure
 	}
-	return w.recordFailure(failure)
-}
-
-// PushLarge is Push for an admitted item whose size is small, but which would log large stored values.
-func (w *WriteQueue[T]) PushLarge(item T) *pb.Failure {
-	return w.recordFailure(w.queues[LargeWrites].Push(item))
-}
-
-func (w *WriteQueue[T]) recordFailure(failure *pb.Failure) *pb.Failure {
-	if failure != nil {
-		w.refusingUntil = w.updateTime + refusalMemory
-	}
-	return failure
+	return w.queues[getWriteClass(size)].push(item, deadline, size)
 }
 
 // IsLargeNext reports whether Pop would return large writes.
@@ -164,9 +104,6 @@ func (w *WriteQueue[T]) Requeue(items []T) {
 		w.queues[class].Requeue(classItems)
 	}
 }
-
-// RequeueLarge is Queue.Requeue on the large writes.
-func (w *WriteQueue[T]) RequeueLarge(items []T) { w.queues[LargeWrites].Requeue(items) }
 
 // RemoveExpired is Queue.RemoveExpired.
 func (w *WriteQueue[T]) RemoveExpired(now time.Duration) []T {

@@ -28,17 +28,12 @@ func TestOverloadOfLargeWritesNeitherRefusesNorDelaysSmallOnes(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, 880, largeCount, 0.02)
-	policy := queue.CopyPolicy()
-	require.Equal(t, OverloadedFailure, policy.CheckWrite(largeBytes, 1000, true))
-	require.Nil(t, policy.CheckWrite(largeBytes, 60_000, true), "the backlog has not outlasted this timeout")
-	require.Nil(t, policy.CheckWrite(100, 1000, true))
 }
 
 func TestWriteThatWouldCommitAfterItsTimeoutIsRefused(t *testing.T) {
 	queue := NewWriteQueue[testItem](budget.NewPool(1 << 30))
 	queue.Update(10_000, time.Millisecond, time.Hour)
 	require.Nil(t, queue.Push(testItem{Deadline: NewDeadline(time.Hour, 200)}), "the start of a burst")
-	require.Nil(t, queue.CopyPolicy())
 
 	queue.Update(10_000, time.Second, time.Hour+time.Second)
 	require.Equal(t, TooSlowFailure, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 1500)}))

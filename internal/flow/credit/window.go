@@ -9,6 +9,8 @@ import (
 const (
 	// InitialCost is what a sender may have in flight to a node before any reply.
 	InitialCost = 1024
+	// localInitialCost is InitialCost for a node's own clients, whose requests it has already received.
+	localInitialCost = 8192
 	// burstCost is what a new flow, or one without a backlog, may send whatever the others use.
 	burstCost = InitialCost / 32
 
@@ -33,6 +35,9 @@ func GetCost(request *pb.Request, size int) int {
 // share it, so that the children of a split do not multiply it. The zero InitialPool is unused.
 type InitialPool struct{ usedCost int }
 
+// NewLocalPool returns the InitialPool of a node's flows to its own leaders.
+func NewLocalPool() *InitialPool { return &InitialPool{usedCost: InitialCost - localInitialCost} }
+
 // NewWindow returns the Window of a new flow.
 func (p *InitialPool) NewWindow() Window { return Window{pool: p, creditCost: burstCost} }
 
@@ -51,6 +56,9 @@ func (w *Window) GetFreeCost() int {
 	}
 	return w.creditCost - w.inFlightCost
 }
+
+// GetCreditCost returns the last credit that was granted.
+func (w *Window) GetCreditCost() int { return w.creditCost }
 
 // GetInFlightCost returns the cost of the unanswered requests.
 func (w *Window) GetInFlightCost() int { return w.inFlightCost }

@@ -6,6 +6,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/credit"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -26,7 +27,6 @@ type origin struct {
 	isSystem bool
 	// forwarder is the node that forwarded the batch, or zero.
 	forwarder ids.NodeID
-	hasCredit bool
 }
 
 // call implements replica.Call.
@@ -46,15 +46,18 @@ type call struct {
 	remainingMs    uint32
 	// cost is the credit that the call takes. It is zero until the call joins a flow.
 	cost int32
-	// creditWait is the call's age when it last left a flow's queue unsent. Until then it had a leader.
+	// localForward is set while a leader on this node holds the call with credit.
+	localForward *localForward
+	// creditWait is the call's age when it last left a flow's queue. Until then it had a leader.
 	creditWait time.Duration
+	class      admission.Class
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
 	// hasTriedFollower is set once the local follower has been given the call.
 	hasTriedFollower bool
 	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.
-	mustReturn bool
-	isDetached bool
+	mustReturn                 bool
+	isDetached, isReclassified bool
 }
 
 // maxDetachedBytes is about as much as a decoded request can retain of others, so a larger one is not worth a copy.
@@ -75,7 +78,7 @@ func (c *call) GetSize() int { return c.size }
 
 func (c *call) GetDeadline() admission.Deadline {
 	deadline := admission.NewDeadline(c.arrival, c.remainingMs)
-	deadline.IsForwarded, deadline.HasCredit = c.forwarder != 0, c.hasCredit
+	deadline.IsForwarded, deadline.CreditWait = c.forwarder != 0, c.creditWait
 	return deadline
 }
 
@@ -84,6 +87,7 @@ func (c *call) DeferUnlessRoom() bool {
 		return false
 	}
 	c.isDeferred = true
+	c.returnLocalCredit(false)
 	c.gateway.waiting.add([]replica.Call{c}, false)
 	return true
 }
@@ -104,6 +108,7 @@ func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
 func (c *call) SetWrite(write *kv.PreparedWrite) { c.write, c.writeRequestID = write, c.request.Id }
 
 func (c *call) Respond(response *pb.Response) {
+	c.returnLocalCredit(response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED)
 	if !response.Failure.IsLocked() || !c.waitForLocks(response) {
 		c.sendResponse(response)
 	}
@@ -116,6 +121,7 @@ func (c *call) sendResponse(response *pb.Response) {
 
 func (c *call) RespondApplied(version ids.Version) {
 	if responder, ok := c.responder.(AppliedResponder); ok && c.routes == nil && c.advice == nil {
+		c.returnLocalCredit(false)
 		responder.RespondApplied(c.writeRequestID, version)
 	} else {
 		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(version)})
@@ -123,9 +129,28 @@ func (c *call) RespondApplied(version ids.Version) {
 }
 
 func (c *call) Reroute() {
-	// Forwarding a slow leader's backlog would send all of it through the slow node twice more.
-	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
+	c.returnLocalCredit(false)
+	c.checkSlowNode()
 	c.gateway.waiting.add([]replica.Call{c}, true)
+}
+
+// RerouteAsLarge moves the call to this node's flow of large writes, so that it holds no credit of small ones.
+func (c *call) RerouteAsLarge() {
+	c.size, c.isReclassified = max(c.size, admission.MinLargeWriteBytes), true
+	c.class, c.cost = admission.GetClass(c.request, c.size), int32(credit.GetCost(c.request, c.size))
+	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
+		collector.reportWait(c.request.Id)
+	}
+	c.Reroute()
+}
+
+// hasSenderCredit reports whether another node has taken credit for the call.
+func (c *call) hasSenderCredit() bool { return c.forwarder != 0 && !c.isReclassified }
+
+// checkSlowNode follows the call's departure from a leader on this node. Forwarding
+// a slow leader's backlog would send all of it through the slow node twice more.
+func (c *call) checkSlowNode() {
+	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
 }
 
 // fail ends a call that no leader answered, with the best known routes.

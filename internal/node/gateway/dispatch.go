@@ -60,7 +60,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		if view = local.View(); view.IsLeader && !view.IsFrozen {
 			g.attachRoutes(route, calls)
 			g.attachAdvice(calls)
-			local.Submit(calls)
+			g.submitCalls(local, route, calls)
 			return
 		}
 		local.ExpectHeartbeat()
@@ -96,6 +96,17 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		waiting = append(waiting, g.forwardCalls(route, view, outgoing, now)...)
 	}
 	g.waiting.add(waiting, g.waiting.changeCount.Load() != changeCount)
+}
+
+// submitCalls passes calls to their leader on this node.
+func (g *Gateway) submitCalls(local *replica.Replica, route *pb.Route, calls []replica.Call) {
+	forwarded, own := partitionCalls(calls, func(c replica.Call) bool { return c.(*call).hasSenderCredit() })
+	if len(forwarded) > 0 {
+		local.Submit(forwarded)
+	}
+	if len(own) > 0 {
+		g.waiting.add(g.forwarder.sendToLeader(g.Self, route, own, g.Runtime.Elapsed()), true)
+	}
 }
 
 // forwardCalls returns the calls that must wait.

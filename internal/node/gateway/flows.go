@@ -3,6 +3,7 @@ package gateway
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -32,6 +33,10 @@ type flow struct {
 	queue *admission.SenderQueue[replica.Call]
 	// offeredCount is the number of new calls since the last forward.
 	offeredCount int
+	// shedCount is the number of writes that ShedWrite has refused since the last tick.
+	shedCount atomic.Int64
+	// hasFullQueue says that the queue could fill the whole window.
+	hasFullQueue atomic.Bool
 }
 
 // flowTable decides which calls have credit, and holds the others. It is not safe for concurrent use.
@@ -53,8 +58,8 @@ type batch struct {
 
 type refusal = admission.Refusal[replica.Call]
 
-func newFlowTable(pool *budget.Pool) flowTable {
-	return flowTable{pool: pool, flows: map[flowKey]*flow{}, initialPools: map[ids.NodeID]*credit.InitialPool{}}
+func newFlowTable(pool *budget.Pool, self ids.NodeID) flowTable {
+	return flowTable{pool: pool, flows: map[flowKey]*flow{}, initialPools: map[ids.NodeID]*credit.InitialPool{self: credit.NewLocalPool()}}
 }
 
 // admitCalls takes credit for as many of calls as have it, and queues or refuses the others.
@@ -80,8 +85,9 @@ func (t *flowTable) admitCalls(key flowKey, calls []replica.Call, now time.Durat
 	if len(calls) == 0 {
 		return batches, nil
 	}
-	refusals = t.enqueueCalls(f, calls)
+	refusals = t.enqueueCalls(f, calls, now)
 	_, late := f.queue.PopWhile(func(replica.Call) bool { return false }, now)
+	f.publishQueueLength()
 	return batches, append(refusals, late...)
 }
 
@@ -95,6 +101,8 @@ func countForwardable(calls []replica.Call, freeCost int) (count int) {
 }
 
 func (f *flow) hasBacklog() bool { return f.queue != nil && f.queue.Len() > 0 }
+
+func (f *flow) publishQueueLength() { f.hasFullQueue.Store(f.queue.Len() >= f.window.GetCreditCost()) }
 
 func (f *flow) takeCredit(calls []replica.Call) batch {
 	for _, c := range calls {
@@ -112,21 +120,14 @@ func (b *batch) returnCredit(ended replica.Call) {
 	}
 }
 
-func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call) (refusals []refusal) {
+func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call, now time.Duration) []refusal {
 	if f.queue == nil {
 		f.queue, t.queued = admission.NewSenderQueue[replica.Call](t.pool), append(t.queued, f)
-	}
-	if !f.queue.HasRoom() {
-		for _, c := range calls {
-			refusals = append(refusals, refusal{Item: c, Failure: admission.FullFailure})
-		}
-		return refusals
 	}
 	for index, c := range calls {
 		calls[index] = c.(*call).detachFromBatch()
 	}
-	f.queue.Push(calls)
-	return nil
+	return f.queue.Push(calls, now)
 }
 
 // releaseCalls takes credit for as many of the queued calls as have it, and removes those that have waited too long.
@@ -138,6 +139,10 @@ func (f *flow) releaseCalls(now time.Duration) (batches []batch, refusals []refu
 		freeCost -= int(next.(*call).cost)
 		return hasCredit
 	}, now)
+	f.publishQueueLength()
+	for _, c := range calls {
+		c.(*call).creditWait = now - c.(*call).arrival
+	}
 	for len(calls) > 0 {
 		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
 		batches, calls = append(batches, next), calls[len(next.calls):]
@@ -145,9 +150,11 @@ func (f *flow) releaseCalls(now time.Duration) (batches []batch, refusals []refu
 	return batches, refusals
 }
 
-// removeIdleFlows forgets the flows without calls, whose credit would grow stale.
-func (t *flowTable) removeIdleFlows() {
-	isIdle := func(f *flow) bool { return f.window.GetInFlightCost() == 0 && !f.hasBacklog() }
+// removeIdleFlows forgets the flows without calls or an overload, whose credit would grow stale.
+func (t *flowTable) removeIdleFlows(now time.Duration) {
+	isIdle := func(f *flow) bool {
+		return f.window.GetInFlightCost() == 0 && (f.queue == nil || f.queue.Len() == 0 && f.queue.GetRefusedTimeout(now) == 0)
+	}
 	t.queued = slices.DeleteFunc(t.queued, isIdle)
 	maps.DeleteFunc(t.flows, func(_ flowKey, f *flow) bool { return isIdle(f) })
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -31,7 +32,8 @@ var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the
 // forwarder matches other nodes' replies to the requests sent to them. It sends
 // a write twice only if that has a WriteID.
 type forwarder struct {
-	gateway *Gateway
+	gateway   *Gateway
+	overloads atomic.Pointer[[]overloadedFlow]
 
 	mu              sync.Mutex
 	lastID          uint64 // starts at random, so that a reply to an earlier process matches nothing
@@ -142,9 +144,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 		f.removeLocked(pending)
 	}
 	if pending.flow != nil {
-		if pending.flow.window.SetCredit(int(reply.Credit)); pending.flow.hasBacklog() {
-			f.postReleaseLocked()
-		}
+		f.setCreditLocked(pending.flow, int(reply.Credit))
 	}
 	f.recordReplyLocked(pending.node, reply)
 	peer := f.peers[pending.node]

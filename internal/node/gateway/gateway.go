@@ -8,7 +8,7 @@
 // A request is forwarded by its first node only. Any other node serves it or
 // sends it back with what it knows, so requests cannot circle.
 //
-// A forward needs credit from the leader's node. The excess of an overload
+// A request needs credit from the leader's node, even if that is this one. The excess of an overload
 // waits here for it, and is refused here, at no cost to the leader.
 package gateway
 
@@ -94,9 +94,10 @@ func New(options Options) *Gateway {
 	g := &Gateway{Options: options, searches: searchLimiter{searches: map[ids.ShardID]search{}}}
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
-		gateway: g, lastID: options.Runtime.Uint64() >> 1, flows: newFlowTable(options.Queues),
+		gateway: g, lastID: options.Runtime.Uint64() >> 1, flows: newFlowTable(options.Queues, options.Self),
 		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),
 	}
+	g.forwarder.overloads.Store(new([]overloadedFlow))
 	return g
 }
 
@@ -143,22 +144,12 @@ func (g *Gateway) execute(requests []*pb.Request, source origin, transit time.Du
 			continue
 		}
 		c.size, c.remainingMs = replica.EstimateSize(request), request.RemainingMs
+		c.class = admission.GetClass(request, c.size)
 		if !request.IsTxnStep() || !g.Transactions.LockWaiter.TakeStep(c.describeForLockWaiter()) {
 			calls = append(calls, c)
 		}
 	}
 	g.dispatch(calls)
-}
-
-// ShedWrite returns why a leader on this node refuses write, or nil. A write with a
-// stale generation is not refused, because its response must carry routes.
-func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
-	shard := g.Routes.Lookup(write.Key).GetShard()
-	local := g.GetReplica(shard.ShardID())
-	if local == nil || write.Generation != 0 && write.Generation != shard.GetGeneration() {
-		return nil
-	}
-	return local.ShedWrite(write.Size, write.RemainingMs, write.IsLate)
 }
 
 // NotifyChange retries the waiting requests, because a route or a leader has changed.
@@ -205,7 +196,7 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	if message.InFlightCost > 0 && len(message.Requests) > 0 {
 		collector.prepareGrant(message, transit)
 	}
-	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from, hasCredit: message.InFlightCost > 0}, transit)
+	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.

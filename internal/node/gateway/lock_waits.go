@@ -23,12 +23,12 @@ func (c *call) waitForLocks(locked *pb.Response) bool {
 func (c *call) describeForLockWaiter() transactions.Call {
 	described := transactions.Call{Request: c.request, Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom}
 	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
-		described.ReportWait = func() { collector.reportLockWait(c.request.Id) }
+		described.ReportWait = func() { collector.reportWait(c.request.Id) }
 	}
 	return described
 }
 
-// lockWaits has the IDs of those of a forward's requests that have met a lock.
+// lockWaits has the IDs of those of a forward's requests that have met a lock, or have changed their class.
 type lockWaits struct {
 	requestIDs    []uint32
 	reportedCount int
@@ -43,9 +43,12 @@ func (w *lockWaits) takeUnreported() (requestIDs []uint32) {
 	return requestIDs
 }
 
-func (c *replyCollector) reportLockWait(requestID uint64) {
+func (c *replyCollector) reportWait(requestID uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.lockWaits.isWaiting(requestID) {
+		return
+	}
 	c.lockWaits.requestIDs, c.remaining = append(c.lockWaits.requestIDs, uint32(requestID)), c.remaining-1
 	c.scheduleFlushLocked()
 }

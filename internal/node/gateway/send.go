@@ -16,7 +16,8 @@ import (
 // for it. It returns those that had credit and were certainly not sent.
 func (f *forwarder) sendToLeader(node ids.NodeID, route *pb.Route, calls []replica.Call, now time.Duration) (unsent []replica.Call) {
 	for len(calls) > 0 {
-		class, classCalls, otherCalls := partitionByFirstClass(calls)
+		class := calls[0].(*call).class
+		classCalls, otherCalls := partitionCalls(calls, func(c replica.Call) bool { return c.(*call).class == class })
 		if calls = otherCalls; class == admission.UrgentRequests {
 			unsent = append(unsent, f.sendWithoutCredit(node, route, classCalls)...)
 			continue
@@ -33,17 +34,21 @@ func (f *forwarder) sendToLeader(node ids.NodeID, route *pb.Route, calls []repli
 	return unsent
 }
 
-// partitionByFirstClass separates the calls of the first one's class, in place, from the others. Both keep their order.
-func partitionByFirstClass(calls []replica.Call) (class admission.Class, matching, others []replica.Call) {
-	class, matching = admission.GetClass(calls[0].Request(), calls[0].GetSize()), calls[:1]
+// partitionCalls separates the calls that match from the others. Both keep their order, and those like the first stay in place.
+func partitionCalls(calls []replica.Call, matches func(replica.Call) bool) (matching, others []replica.Call) {
+	if matches(calls[0]) {
+		matching = calls[:1]
+	} else {
+		others = calls[:1]
+	}
 	for _, c := range calls[1:] {
-		if admission.GetClass(c.Request(), c.GetSize()) == class {
+		if matches(c) {
 			matching = append(matching, c)
 		} else {
 			others = append(others, c)
 		}
 	}
-	return class, matching, others
+	return matching, others
 }
 
 // sendWithoutCredit forwards calls to node, and returns those that were certainly not sent.
@@ -58,6 +63,9 @@ func (f *forwarder) sendWithoutCredit(node ids.NodeID, route *pb.Route, calls []
 
 // sendBatches returns the calls that were certainly not sent.
 func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batch) (unsent []replica.Call) {
+	if node == f.gateway.Self {
+		return f.submitBatches(route, batches)
+	}
 	// A generation that matches nothing asks for the route in the response.
 	generation := uint64(math.MaxUint64)
 	if uint64(node) == route.LeaderNodeId {
@@ -87,6 +95,12 @@ func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batc
 		}
 	}
 	return unsent
+}
+
+func (f *forwarder) setCreditLocked(granted *flow, cost int) {
+	if granted.window.SetCredit(cost); granted.hasBacklog() {
+		f.postReleaseLocked()
+	}
 }
 
 // postReleaseLocked schedules releaseQueuedCalls. All replies of one frame so release one forward for each flow.
@@ -122,7 +136,9 @@ func (f *forwarder) releaseQueuedCalls() {
 			f.mu.Unlock()
 		}
 		for _, c := range returned {
-			c.(*call).creditWait = now - c.(*call).arrival
+			if c.(*call).creditWait = now - c.(*call).arrival; queued.node == f.gateway.Self {
+				c.(*call).checkSlowNode()
+			}
 		}
 		f.gateway.waiting.add(returned, route == nil)
 	}
@@ -140,6 +156,9 @@ func (f *forwarder) releaseFlow(queued *flow, route *pb.Route, now time.Duration
 // findRouteLedBy returns nil unless node is still taken to lead shard.
 func (g *Gateway) findRouteLedBy(node ids.NodeID, shard ids.ShardID) *pb.Route {
 	route, local := g.Routes.Get(shard), g.GetReplica(shard)
+	if node == g.Self && (local == nil || !local.View().IsLeader || local.View().IsFrozen) {
+		return nil
+	}
 	if route.GetLeaderNodeId() == uint64(node) || local != nil && local.View().Leader == node {
 		return route
 	}
@@ -154,7 +173,8 @@ func (f *forwarder) refuseLateCalls() {
 	for _, queued := range f.flows.queued {
 		refusals = append(refusals, queued.queue.RemoveLate(now)...)
 	}
-	f.flows.removeIdleFlows()
+	f.publishOverloadsLocked(now)
+	f.flows.removeIdleFlows(now)
 	f.mu.Unlock()
 	f.gateway.refuseCalls(refusals)
 }

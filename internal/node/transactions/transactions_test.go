@@ -188,7 +188,7 @@ func TestFullWindowHoldsBackOnlyTransactionsOfItsShard(t *testing.T) {
 	submitTxn := func(lastKey string) {
 		txn := newMutations(pb.Mutation_KIND_GET, 3, 0)
 		txn.Mutations[2].Key = []byte(lastKey)
-		n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn}}, responderFunc(func(response *pb.Response) { outcomeCounts[response.Outcome]++ }))
+		n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn, RemainingMs: 10_000}}, responderFunc(func(response *pb.Response) { outcomeCounts[response.Outcome]++ }))
 	}
 	for range windowStepCount + 100 {
 		submitTxn("stalled")

@@ -72,11 +72,7 @@ func (t *windowTable) enqueueTransaction(w *window, added *transaction) {
 	if w.queue == nil {
 		w.queue, t.queued = admission.NewSenderQueue[*transaction](t.sender.Queues), append(t.queued, w)
 	}
-	if w.queue.HasRoom() {
-		w.queue.Push([]*transaction{added})
-	} else {
-		added.respond(newRejection(admission.FullFailure))
-	}
+	refuseTransactions(w.queue.Push([]*transaction{added}, t.sender.Runtime.Elapsed()))
 }
 
 // startQueued follows each batch of the sender's tasks.

@@ -25,7 +25,8 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 			for range 200 {
 				limit.CountRequest(requestBytes, now)
 			}
-			if limit.Backlog.Refuses(timeout, waitingCount, time.Duration(waitingCount/200)*time.Millisecond, now) {
+			wait := time.Duration(waitingCount/200) * time.Millisecond
+			if limit.Backlog.RecordDelay(wait, now); limit.Backlog.CheckWait(wait, timeout, timeout, now) != nil {
 				refusedCount += 200
 			} else {
 				waitingCount += 200
@@ -44,7 +45,7 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 	require.Zero(t, run(2100*time.Millisecond, 400))
 	require.Zero(t, waitingCount, "the backlog of a stall drains at the shard's full speed")
 
-	require.Zero(t, run(timeout, 20))
+	require.Zero(t, run(timeout*9/10, 20))
 	require.InEpsilon(t, 20_000, inFlightCount, 0.05)
 	require.Positive(t, run(2*time.Second, 20))
 	require.False(t, limit.IsDraining())

@@ -124,7 +124,7 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 	if decision.Result != nil || s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return decision
 	}
-	maxDelay := remaining - getLastAttemptTime(timeout)
+	maxDelay := remaining - GetLastAttemptTime(timeout)
 	if maxDelay < max(decision.Delay/2, s.lastFailure.RetryDelay()) {
 		return Decision{Result: s.newResult(s.lastFailure)}
 	}
@@ -132,10 +132,8 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 	return decision
 }
 
-// IsTooLate reports whether a request that has waited for a busy shard should end unsent.
-func IsTooLate(timeout, remaining time.Duration) bool { return remaining < getLastAttemptTime(timeout) }
-
-func getLastAttemptTime(timeout time.Duration) time.Duration {
+// GetLastAttemptTime returns what must remain of timeout for a request to be sent to a busy shard.
+func GetLastAttemptTime(timeout time.Duration) time.Duration {
 	return min(timeout/2, maxLastAttemptTime)
 }
 

@@ -54,14 +54,6 @@ func NewRounds[C admission.Item](pool *budget.Pool) Rounds[C] {
 // AddBarrier adds barrier to the next round.
 func (r *Rounds[C]) AddBarrier(barrier Barrier) { r.barriers = append(r.barriers, barrier) }
 
-// UpdateAdmission is Waiting.Update, except that the wait for one round is no overload.
-func (r *Rounds[C]) UpdateAdmission(now time.Duration) {
-	if r.Waiting.Len() <= maxRoundCalls {
-		r.Waiting.Pause(now)
-	}
-	r.Waiting.Update(now)
-}
-
 // IsRoundDue reports whether to call StartRound. sharesPackets says that its messages would leave with others.
 func (r *Rounds[C]) IsRoundDue(sharesPackets bool) bool {
 	if r.Waiting.Len()+len(r.barriers) == 0 {

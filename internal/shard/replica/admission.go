@@ -41,11 +41,9 @@ func (l *leader) createQueues() {
 func (l *leader) updateAdmission() {
 	executingCount, arrival := l.writes.GetExecuting(l.now)
 	l.writes.queue.Update(executingCount, l.now-arrival, l.now)
-	for _, queue := range []*admission.Queue[Call]{l.clockGate.waiting, l.clockGate.disputed} {
-		queue.Pause(l.now)
-		queue.Update(l.now)
-	}
-	l.reads.UpdateAdmission(l.now)
+	l.clockGate.waiting.Update(l.now)
+	l.clockGate.disputed.Update(l.now)
+	l.reads.Waiting.Update(l.now)
 }
 
 func (l *leader) countRejections(count int) {

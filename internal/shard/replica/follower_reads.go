@@ -16,6 +16,8 @@ const (
 	// It then leaves all reads to the leader for followerReadBackoff.
 	followerRoundTimeout = 200 * time.Millisecond
 	followerReadBackoff  = 2 * time.Second
+	// Reads beyond a backlog of maxFollowerQueueDelay go to the leader, and so wait for its credit.
+	maxFollowerQueueDelay = 50 * time.Millisecond
 )
 
 // followerReads serves linearizable reads from a follower's store. The Raft queue owns it.
@@ -52,7 +54,7 @@ func (r *Replica) SubmitToFollower(calls []Call) {
 			reroute(calls)
 			return
 		}
-		f.UpdateAdmission(r.shared.Runtime.Elapsed())
+		f.Waiting.Update(r.shared.Runtime.Elapsed())
 		for _, call := range calls {
 			if f.Waiting.Push(call) != nil {
 				call.Reroute()
@@ -97,7 +99,7 @@ func (f *followerReads) advanceRounds() {
 	f.updateQueues(now)
 	for round := f.PopApplied(r.applied.Entry.Index); round != nil; round = f.PopApplied(r.applied.Entry.Index) {
 		for _, call := range round.Calls {
-			if f.pushConfirmed(call) != nil {
+			if f.classes[getReadClass(call)].queue.GetDelay(now)-(now-round.Start) > maxFollowerQueueDelay || f.pushConfirmed(call) != nil {
 				call.Reroute()
 			}
 		}
@@ -108,7 +110,7 @@ func (f *followerReads) advanceRounds() {
 		reroute(f.StartRound(id, 0, now))
 		r.group.send(r.group.leaderID, &peerpb.ReplicaMessage{ReadIndexQuery: &peerpb.ReadIndexQuery{Id: id}})
 	}
-	if f.UpdateAdmission(now); !f.IsEmpty() && !f.isTimerSet {
+	if f.Waiting.Update(now); !f.IsEmpty() && !f.isTimerSet {
 		f.isTimerSet = true
 		r.shared.Runtime.After(TickInterval, func() { r.post(func() { f.isTimerSet = false }) })
 	}

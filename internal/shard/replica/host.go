@@ -44,10 +44,10 @@ type Shared struct {
 	Versions  *versioncache.Cache
 	Counters  Counters
 
-	Budget            *budget.Budget
-	ReadSchedulers    ReadSchedulers
-	CreditedScheduler *admission.Scheduler
-	WriteScheduler    writepipeline.Scheduler
+	Budget         *budget.Budget
+	ReadSchedulers ReadSchedulers
+	FetchScheduler *admission.Scheduler
+	WriteScheduler writepipeline.Scheduler
 
 	// splitSpaceMutex makes a split's space check and its reservation atomic.
 	splitSpaceMutex sync.Mutex
@@ -120,7 +120,7 @@ func (s *Shared) IsDiskContended() bool {
 // Call is one client request. A replica ends it with exactly one call of
 // Respond, RespondApplied or Reroute, from any task.
 type Call interface {
-	// Its GetSize is the EstimateSize of its request.
+	// Its GetSize is at least the EstimateSize of its request.
 	admission.Item
 	// Request is valid, and its first key is in the shard's range.
 	Request() *pb.Request
@@ -133,6 +133,8 @@ type Call interface {
 	// Reroute returns a request that had no effect, for the shard's current
 	// leader or its children to serve.
 	Reroute()
+	// RerouteAsLarge is Reroute for a small write that would log large stored values. It returns with the size of a large one.
+	RerouteAsLarge()
 	// DeferUnlessRoom precedes a read. If the caller has no room for the response,
 	// it reroutes the call for later, and returns true.
 	DeferUnlessRoom() bool

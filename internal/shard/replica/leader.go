@@ -146,7 +146,7 @@ func (l *leader) advancePipelines() {
 		l.writes.proposeAndFetch()
 		l.expiries.advance()
 	}
-	l.updateShedder()
+	l.updateAdmission()
 	l.reads.advanceRounds()
 	l.transfer.advanceHandover()
 }
@@ -229,7 +229,6 @@ func (l *leader) tick() {
 	l.followers.tick()
 	l.catchUp.tick()
 	l.clockGate.expireWrites()
-	l.writes.queue.SetNetworkDelay(l.shared.Peers.GetQueueingDelay())
 	l.writes.expire()
 	l.reads.expire()
 	l.checkProgress()
@@ -256,7 +255,6 @@ func (l *leader) isIdle() bool {
 
 func (l *leader) close() {
 	l.closed = true
-	l.replica.shedder.policy.Store(nil)
 	l.replica.quiescent.Store(l.replica.closed)
 	l.replica.election.timer.Reset()
 	l.announceResignation()

@@ -33,11 +33,11 @@ const (
 	memoryBytesPerCheapTask  = 32 << 20
 	memoryBytesPerCostlyTask = 128 << 20
 
-	// readTimeSlice is short, because the later stages of a write take several times as long as its fetch, and do not yield.
+	// readTimeSlice is short, because sending a read's response takes longer than serving it, and does not yield.
 	readTimeSlice = 300 * time.Microsecond
 	// Each yield lets every other shard run a small round. With readTimeSlice, those took a fifth of an overloaded
 	// leader's rate; without yields, its Raft messages were so late that its followers replaced it. See journal/credits.md.
-	creditedTimeSlice = 2500 * time.Microsecond
+	fetchTimeSlice = 2500 * time.Microsecond
 )
 
 // A job takes up to jobCallCounts reads, and serves up to stepCallCounts before another shard's turn.
@@ -46,7 +46,7 @@ var (
 	stepCallCounts = [readClassCount]int{128, 1}
 )
 
-// ReadSchedulers run the reads of all of a node's shards. The fetches of writes without credit count as cheap reads.
+// ReadSchedulers run the reads of all of a node's shards.
 type ReadSchedulers [readClassCount]*admission.Scheduler
 
 // NewReadSchedulers gives costly reads half of the cores; sending their responses takes
@@ -58,9 +58,9 @@ func NewReadSchedulers(runtime env.Runtime, limits budget.Limits) ReadSchedulers
 	}
 }
 
-// NewCreditedScheduler returns the Scheduler for the fetches of writes that were forwarded with credit.
-func NewCreditedScheduler(runtime env.Runtime, limits budget.Limits) *admission.Scheduler {
-	return admission.NewScheduler(runtime, countCheapTasks(limits), creditedTimeSlice)
+// NewFetchScheduler returns the Scheduler for the fetches of writes.
+func NewFetchScheduler(runtime env.Runtime, limits budget.Limits) *admission.Scheduler {
+	return admission.NewScheduler(runtime, countCheapTasks(limits), fetchTimeSlice)
 }
 
 func countCheapTasks(limits budget.Limits) int {

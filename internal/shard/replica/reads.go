@@ -41,7 +41,6 @@ func (p *readPipeline) advanceRounds() {
 		p.rerouteCalls()
 	}
 	if !l.writes.IsStarted() {
-		p.Waiting.Pause(l.now)
 		return
 	}
 	p.updateQueues(l.now)
@@ -57,11 +56,7 @@ func (p *readPipeline) advanceRounds() {
 		p.startJob(p.due[0].calls, 0)
 		p.due = p.due[1:]
 	}
-	if l.clockGate.hasDisagreement() {
-		for class := range p.classes {
-			p.classes[class].queue.Pause(l.now)
-		}
-	} else {
+	if !l.clockGate.hasDisagreement() {
 		l.rejectExcess(admission.ExpiredFailure, p.startJobs(l.now, p.getReadTime)...)
 		p.sendReplies()
 	}

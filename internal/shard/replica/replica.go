@@ -54,7 +54,6 @@ type Replica struct {
 	unservedTicks atomic.Int32
 	// watchTicks is how much longer a quiescent follower watches its leader's node.
 	watchTicks  atomic.Int32
-	shedder     writeShedder
 	flowSignals flowSignals
 
 	// The Raft queue owns the rest.
@@ -170,11 +169,9 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 
 // Submit takes ownership of calls.
 func (r *Replica) Submit(calls []Call) {
-	if kept := r.shedWrites(calls); len(kept) > 0 {
-		summaries := summarizeCalls(kept)
-		prepareWrites(kept)
-		r.postToLeader(func(l *leader) { l.admit(kept, summaries) }, func() { reroute(kept) })
-	}
+	summaries := summarizeCalls(calls)
+	prepareWrites(calls)
+	r.postToLeader(func(l *leader) { l.admit(calls, summaries) }, func() { reroute(calls) })
 }
 
 // Receive handles a message from another replica of the shard.

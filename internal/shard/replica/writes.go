@@ -23,10 +23,10 @@ type fetch = writepipeline.Fetch[Call]
 // writePipeline connects a writepipeline.Pipeline to the admission queue, the store, Raft and the callers.
 type writePipeline struct {
 	writepipeline.Pipeline[Call]
-	leader                   *leader
-	queue                    *admission.WriteQueue[Call]
-	versions                 *versioncache.Namespace
-	fetches, creditedFetches admission.Flow
+	leader   *leader
+	queue    *admission.WriteQueue[Call]
+	versions *versioncache.Namespace
+	fetches  admission.Flow
 	// account is charged for the Pipeline, whose own limits hold for each shard.
 	account    *budget.Account
 	isTimerSet bool
@@ -44,18 +44,15 @@ func (w *writePipeline) admit(call Call) {
 	}
 }
 
-func (w *writePipeline) admitReclassified() {
+func (w *writePipeline) rerouteReclassified() {
 	for _, call := range w.TakeReclassified() {
-		if failure := w.queue.PushLarge(call); failure != nil {
-			w.leader.rejectExcess(failure, call)
-		}
+		call.RerouteAsLarge()
 	}
 }
 
 func (w *writePipeline) proposeAndFetch() {
 	l := w.leader
 	if !l.canPropose() {
-		w.queue.Pause(l.now)
 		w.YieldTurn(l.now)
 		return
 	}
@@ -142,11 +139,9 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 				l.reject(stalled, w.CancelFetch(f)...)
 			case l.closed:
 				reroute(w.CancelFetch(f))
-			case f.IsLarge:
-				w.queue.RequeueLarge(w.FinishFetch(f))
 			default:
 				w.queue.Requeue(w.FinishFetch(f))
-				w.admitReclassified()
+				w.rerouteReclassified()
 			}
 		})
 	}
@@ -155,11 +150,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 		r.shared.Runtime.Go(fetchRows)
 		return
 	}
-	scheduler, flow := r.shared.ReadSchedulers[cheapReads], &w.fetches
-	if len(f.Calls) > 0 && f.Calls[0].GetDeadline().HasCredit {
-		scheduler, flow = r.shared.CreditedScheduler, &w.creditedFetches
-	}
-	scheduler.Submit(flow, func() (isDone bool) { fetchRows(); return true })
+	r.shared.FetchScheduler.Submit(&w.fetches, func() (isDone bool) { fetchRows(); return true })
 }
 
 func (w *writePipeline) isProposalDue() bool {
@@ -184,7 +175,7 @@ func (w *writePipeline) proposeEntry() bool {
 		return false
 	}
 	next, err := w.EvaluateFetched(l.now)
-	defer w.admitReclassified()
+	defer w.rerouteReclassified()
 	var index ids.Index
 	if err != nil {
 		l.replica.handleStoreError(err)

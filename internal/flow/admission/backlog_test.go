@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/budget"
+)
+
+// loadModel offers and sends requests in steps of one millisecond.
+type loadModel struct {
+	queue        *SenderQueue[testItem]
+	timeout, now time.Duration
+}
+
+func newLoadModel(timeout time.Duration, poolBytes int64) *loadModel {
+	return &loadModel{queue: NewSenderQueue[testItem](budget.NewPool(poolBytes)), timeout: timeout, now: time.Hour}
+}
+
+func (m *loadModel) run(duration time.Duration, arrivalRate, serviceRate int) (result senderResult) {
+	result.failureCounts = map[*pb.Failure]int{}
+	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
+		items, freeCount := make([]testItem, arrivalRate), serviceRate
+		for index := range items {
+			items[index].Deadline = Deadline{Arrival: m.now, Timeout: m.timeout}
+		}
+		refusals := m.queue.Push(items, m.now)
+		sent, late := m.queue.PopWhile(func(testItem) bool { freeCount--; return freeCount >= 0 }, m.now)
+		for _, refusal := range append(refusals, late...) {
+			result.failureCounts[refusal.Failure]++
+		}
+		if result.sentCount += len(sent); len(sent) > 0 {
+			result.maxWait = max(result.maxWait, m.now-sent[0].Arrival)
+		}
+	}
+	return result
+}
+
+// At 90% of capacity, the backlog takes far longer than the timeout to drain.
+func TestDrainingBacklogIsNoOverload(t *testing.T) {
+	for _, arrivalRate := range []int{5, 9} {
+		m := newLoadModel(10*time.Second, 1<<30)
+		stall, recovery := m.run(MaxWait, arrivalRate, 0), m.run(time.Minute, arrivalRate, 10)
+		require.Equal(t, arrivalRate*63_000, recovery.sentCount, "%+v %+v", stall, recovery)
+	}
+}
+
+func TestFullQueueIsNoOverloadUntilItHasLastedMostOfTheTimeout(t *testing.T) {
+	m := newLoadModel(10*time.Second, 1<<20)
+	early := m.run(9*time.Second, 20, 1)
+	require.Positive(t, early.failureCounts[FullFailure])
+	require.Zero(t, early.failureCounts[OverloadedFailure])
+	require.Less(t, m.queue.Len()*RequestOverheadBytes, 1<<20)
+	require.Positive(t, m.run(2*time.Second, 20, 1).failureCounts[OverloadedFailure])
+}
+
+func TestOverloadIsRecognizedWithinTheTimeout(t *testing.T) {
+	require.Positive(t, newLoadModel(10*time.Second, 1<<30).run(9500*time.Millisecond, 20, 10).failureCounts[OverloadedFailure])
+}
+
+func TestStandingQueueOfClosedLoopIsNoOverload(t *testing.T) {
+	m := newLoadModel(10*time.Second, 1<<30)
+	m.run(time.Second, 10, 0)
+	require.Empty(t, m.run(time.Minute, 10, 10).failureCounts)
+}
+
+func TestOverloadKeepsGoodputAndShortDelayAndEndsAtOnce(t *testing.T) {
+	for _, timeout := range []time.Duration{0, 200 * time.Millisecond, 10 * time.Second} {
+		for _, arrivalRate := range []int{12, 20, 100} {
+			m, maxWait := newLoadModel(timeout, 1<<30), min(cmp.Or(timeout, unstatedTimeout)/4, 220*time.Millisecond)
+			require.Equal(t, 200_000, m.run(20*time.Second, arrivalRate, 10).sentCount)
+			overload := m.run(20*time.Second, arrivalRate, 10)
+			require.Equal(t, 200_000, overload.sentCount)
+			require.Zero(t, overload.failureCounts[ExpiredFailure])
+			require.Less(t, overload.maxWait, maxWait)
+
+			m.run(maxWait+50*time.Millisecond, 5, 10) // A request is refused maxWait after its arrival.
+			require.Empty(t, m.run(time.Second, 5, 10).failureCounts)
+			require.Zero(t, m.run(time.Second, 5, 10).maxWait)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+// A node's own clients are one more sender to its leaders: their calls take credit from the
+// same budget as forwards do, and their excess waits in the same kind of queue.
+
+// maxLocalCost bounds the calls whose credit returns together, so that a leader always has others to work on.
+const maxLocalCost = 128
+
+// localForward is calls that a leader on this node holds with credit.
+type localForward struct {
+	forwarder *forwarder
+	local     *replica.Replica
+	flow      *flow
+	sample    credit.Sample
+	time      time.Duration
+
+	callCount, cost            int
+	pendingCount, refusalCount atomic.Int32
+}
+
+// submitBatches is sendBatches for a leader on this node.
+func (f *forwarder) submitBatches(route *pb.Route, batches []batch) (unsent []replica.Call) {
+	local, now := f.gateway.GetReplica(route.Shard.ShardID()), f.gateway.Runtime.Elapsed()
+	for _, next := range batches {
+		if local == nil {
+			f.mu.Lock()
+			(&forward{batch: next}).returnAllCredit()
+			f.mu.Unlock()
+			unsent = append(unsent, next.calls...)
+			continue
+		}
+		if next.flow != nil {
+			local.CountWithheld(next.offeredCount - len(next.calls))
+			f.trackLocalCalls(local, next, now)
+		}
+		local.Submit(next.calls)
+	}
+	return unsent
+}
+
+func (f *forwarder) trackLocalCalls(local *replica.Replica, next batch, now time.Duration) {
+	for calls := next.calls; len(calls) > 0; {
+		count, deadline := countForwardable(calls, maxLocalCost), calls[0].GetDeadline()
+		pending := &localForward{forwarder: f, local: local, flow: next.flow, time: now, callCount: count}
+		pending.pendingCount.Store(int32(count))
+		pending.sample = credit.Sample{
+			Source: credit.Source{Sender: next.flow.node, Shard: next.flow.shard}, InFlightCost: next.inFlightCost,
+			SenderWait: now - deadline.Arrival, Timeout: time.Duration(deadline.GetRemainingMs(now)) * time.Millisecond,
+		}
+		for _, element := range calls[:count] {
+			c := element.(*call)
+			c.localForward, pending.cost = pending, pending.cost+int(c.cost)
+		}
+		calls = calls[count:]
+	}
+}
+
+// returnLocalCredit follows the call's departure from a local leader. It does nothing unless the call holds credit.
+func (c *call) returnLocalCredit(isRefused bool) {
+	pending := c.localForward
+	if pending == nil {
+		return
+	}
+	if c.localForward = nil; isRefused {
+		pending.refusalCount.Add(1)
+	}
+	if pending.pendingCount.Add(-1) == 0 {
+		pending.returnCredit()
+	}
+}
+
+func (l *localForward) returnCredit() {
+	f := l.forwarder
+	now := f.gateway.Runtime.Elapsed()
+	l.sample.Residence, l.sample.ServedShare = now-l.time, 1-float64(l.refusalCount.Load())/float64(l.callCount)
+	l.sample.RoundDuration = l.local.GetRoundDuration(l.flow.class.IsWrite())
+	grantedCost := f.gateway.credits.GrantCredit(l.sample, now)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l.flow.window.AddInFlight(-l.cost)
+	f.setCreditLocked(l.flow, grantedCost)
+}
