@@ -32,7 +32,6 @@ func NewSenderQueue[T Item](pool *budget.Pool) *SenderQueue[T] {
 // Len returns the number of requests.
 func (q *SenderQueue[T]) Len() int { return len(q.items) }
 
-
 // Push adds items, which are in order of arrival, or refuses them for lack of memory.
 // Those that were sent back, or whose forward was lost, may be older than the queue.
 func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[T]) {
@@ -89,6 +88,13 @@ func (q *SenderQueue[T]) RemoveLate(now time.Duration) (refusals []Refusal[T]) {
 		return failure != nil
 	})
 	return refusals
+}
+
+// ReplaceOlder applies replace to the requests that arrived before cutoff.
+func (q *SenderQueue[T]) ReplaceOlder(cutoff time.Duration, replace func(T) T) {
+	for index := 0; index < len(q.items) && q.items[index].GetDeadline().Arrival < cutoff; index++ {
+		q.items[index] = replace(q.items[index])
+	}
 }
 
 // RemoveAll empties the queue.

@@ -104,4 +104,3 @@ func TestLongQueueOfLeaderRefusesForwardsRetryably(t *testing.T) {
 	require.Equal(t, BusyFailure, queue.Push(forwarded))
 	require.Nil(t, queue.Push(unsentRequest{Deadline{Timeout: 10 * time.Second}}))
 }
-

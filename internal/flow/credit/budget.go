@@ -23,8 +23,8 @@ import (
 const (
 	// reserveCost is about 8 ms of one core.
 	reserveCost = 512
-	// The reserve adds at most maxReserveShare of the target latency to a flow with a backlog.
-	maxReserveShare = 0.5
+	// The reserve adds about maxReserveDelay at most to the latency of a flow with a backlog.
+	maxReserveDelay = 100 * time.Millisecond
 	// batchingDelay covers the spacing of entries and frames, which exceeds the commit time of a fast disk.
 	batchingDelay = 10 * time.Millisecond
 	// The target latency is at most a request's timeout divided by timeoutDivisor. A saturated
@@ -87,8 +87,7 @@ type demand struct {
 func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	// By Little's law, the flow's rate is InFlightCost/latency.
 	latency := max(sample.Transit+sample.Residence, time.Microsecond)
-	targetRatio := float64(sample.getTargetLatency()) / float64(latency)
-	factor := sample.ServedShare * min(targetRatio, maxGrowthFactor)
+	factor := sample.ServedShare * min(float64(sample.getTargetLatency())/float64(latency), maxGrowthFactor)
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -104,8 +103,8 @@ func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	// The factor compounds in each round trip, so only a root of the weight applies to it.
 	weight := min(max(float64(sample.SenderWait+shareInterval)/float64(b.meanWait+shareInterval), 1), maxWeight)
 	extraCost := weight * float64(b.shareCost)
-	if sample.SenderWait >= batchingDelay { // On a slow disk or link, the whole share could be a queue of seconds.
-		extraCost = min(extraCost, max(burstCost, maxReserveShare*targetRatio*float64(sample.InFlightCost)))
+	if sample.SenderWait >= batchingDelay && latency > maxReserveDelay { // On a slow disk or link, the whole share could be a queue of seconds.
+		extraCost = min(extraCost, max(burstCost, float64(sample.InFlightCost)*float64(maxReserveDelay)/float64(latency)))
 	}
 	cost := int(factor*math.Sqrt(math.Sqrt(weight))*float64(sample.InFlightCost) + extraCost)
 	if sample.SenderWait < shareInterval { // A quiet shard's bursts must not wait for the small share beside a busy one.

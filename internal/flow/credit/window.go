@@ -9,8 +9,8 @@ import (
 const (
 	// InitialCost is what a sender may have in flight to a node before any reply.
 	InitialCost = 1024
-	// localInitialCost is InitialCost for a node's own clients, whose requests it has already received.
-	localInitialCost = 8192
+	// LocalInitialCost is InitialCost for the small requests of a node's own clients, which it has already received.
+	LocalInitialCost = 8192
 	// burstCost is what a new flow, or one without a backlog, may send whatever the others use.
 	burstCost = InitialCost / 32
 
@@ -35,15 +35,14 @@ func GetCost(request *pb.Request, size int) int {
 // share it, so that the children of a split do not multiply it. The zero InitialPool is unused.
 type InitialPool struct{ usedCost int }
 
-// NewLocalPool returns the InitialPool of a node's flows to its own leaders.
-func NewLocalPool() *InitialPool { return &InitialPool{usedCost: InitialCost - localInitialCost} }
-
-// NewWindow returns the Window of a new flow.
-func (p *InitialPool) NewWindow() Window { return Window{pool: p, creditCost: burstCost} }
+// NewWindow returns the Window of a new flow, which may fill the pool up to initialCost.
+func (p *InitialPool) NewWindow(initialCost int) Window {
+	return Window{pool: p, creditCost: burstCost, initialCost: initialCost}
+}
 
 // Window is a sender's account of one flow.
 type Window struct {
-	inFlightCost, creditCost int
+	inFlightCost, creditCost, initialCost int
 	// pool is nil from the first reply on.
 	pool *InitialPool
 }
@@ -52,7 +51,7 @@ type Window struct {
 // may be sent, so an idle flow can always send one.
 func (w *Window) GetFreeCost() int {
 	if w.pool != nil {
-		return max(w.creditCost-w.inFlightCost, InitialCost-w.pool.usedCost)
+		return max(w.creditCost-w.inFlightCost, w.initialCost-w.pool.usedCost)
 	}
 	return w.creditCost - w.inFlightCost
 }

@@ -19,6 +19,16 @@ const (
 	maxForwardBytes = 1 << 20
 )
 
+// A forward costs its receiver about as much as serving a request. So a flow sends at most one in each quarter of its latency,
+// between minSpacing and maxSpacing. A busy leader answers later, and thus gets larger forwards. See journal/credits.md.
+const (
+	spacingDivisor         = 4
+	minSpacing, maxSpacing = 2 * time.Millisecond, 8 * time.Millisecond
+)
+
+// Most calls that wait for credit end sooner than detachDelay, and are not worth a copy.
+const detachDelay = 250 * time.Millisecond
+
 type flowKey struct {
 	node  ids.NodeID
 	shard ids.ShardID
@@ -29,8 +39,11 @@ type flowKey struct {
 type flow struct {
 	flowKey
 	window credit.Window
-	// queue holds the calls that wait for credit. It is nil until one has.
+	// queue holds the calls that wait for credit or for nextSendTime. It is nil until one has.
 	queue *admission.SenderQueue[replica.Call]
+	// latency is that of the last forward that was answered. The next one leaves at nextSendTime or later.
+	latency, nextSendTime time.Duration
+	hasLackedCredit       bool
 	// offeredCount is the number of new calls since the last forward.
 	offeredCount int
 	// shedCount is the number of writes that ShedWrite has refused since the last tick.
@@ -42,6 +55,7 @@ type flow struct {
 // flowTable decides which calls have credit, and holds the others. It is not safe for concurrent use.
 type flowTable struct {
 	pool  *budget.Pool
+	self  ids.NodeID
 	flows map[flowKey]*flow
 	// queued has the flows with a queue, in a deterministic order.
 	queued       []*flow
@@ -59,27 +73,35 @@ type batch struct {
 type refusal = admission.Refusal[replica.Call]
 
 func newFlowTable(pool *budget.Pool, self ids.NodeID) flowTable {
-	return flowTable{pool: pool, flows: map[flowKey]*flow{}, initialPools: map[ids.NodeID]*credit.InitialPool{self: credit.NewLocalPool()}}
+	return flowTable{pool: pool, self: self, flows: map[flowKey]*flow{}, initialPools: map[ids.NodeID]*credit.InitialPool{}}
 }
 
-// admitCalls takes credit for as many of calls as have it, and queues or refuses the others.
-func (t *flowTable) admitCalls(key flowKey, calls []replica.Call, now time.Duration) (batches []batch, refusals []refusal) {
+func (t *flowTable) getFlow(key flowKey) *flow {
 	f := t.flows[key]
 	if f == nil {
 		if t.initialPools[key.node] == nil {
 			t.initialPools[key.node] = &credit.InitialPool{}
 		}
-		f = &flow{flowKey: key, window: t.initialPools[key.node].NewWindow()}
+		initialCost := credit.InitialCost
+		if key.node == t.self && (key.class == admission.SmallWrites || key.class == admission.CheapReads) {
+			initialCost = credit.LocalInitialCost
+		}
+		f = &flow{flowKey: key, window: t.initialPools[key.node].NewWindow(initialCost)}
 		t.flows[key] = f
 	}
+	return f
+}
+
+// admitCalls takes credit for as many of calls as may be sent now, and queues or refuses the others.
+func (t *flowTable) admitCalls(f *flow, calls []replica.Call, now time.Duration) (batches []batch, refusals []refusal) {
 	for _, element := range calls {
 		// A backlog that moves to a new leader is no new demand.
 		if c := element.(*call); c.cost == 0 {
 			c.cost, f.offeredCount = int32(credit.GetCost(c.request, c.size)), f.offeredCount+1
 		}
 	}
-	for len(calls) > 0 && f.window.GetFreeCost() > 0 && !f.hasBacklog() {
-		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
+	for isDue := now >= f.nextSendTime && !f.hasBacklog(); isDue && len(calls) > 0 && f.window.GetFreeCost() > 0; {
+		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())], now)
 		batches, calls = append(batches, next), calls[len(next.calls):]
 	}
 	if len(calls) == 0 {
@@ -87,7 +109,7 @@ func (t *flowTable) admitCalls(key flowKey, calls []replica.Call, now time.Durat
 	}
 	refusals = t.enqueueCalls(f, calls, now)
 	_, late := f.queue.PopWhile(func(replica.Call) bool { return false }, now)
-	f.publishQueueLength()
+	f.recordBacklog()
 	return batches, append(refusals, late...)
 }
 
@@ -100,11 +122,26 @@ func countForwardable(calls []replica.Call, freeCost int) (count int) {
 	return count
 }
 
+// getNextSendTime returns a multiple of a power of two times minSpacing, so that different flows share frames and timers.
+func getNextSendTime(latency, now time.Duration) time.Duration {
+	for spacing := maxSpacing; spacing >= minSpacing; spacing /= 2 {
+		if spacing <= latency/spacingDivisor {
+			return now.Truncate(spacing) + spacing
+		}
+	}
+	return now
+}
+
 func (f *flow) hasBacklog() bool { return f.queue != nil && f.queue.Len() > 0 }
 
-func (f *flow) publishQueueLength() { f.hasFullQueue.Store(f.queue.Len() >= f.window.GetCreditCost()) }
+// recordBacklog follows each change of the queue.
+func (f *flow) recordBacklog() {
+	f.hasFullQueue.Store(f.queue.Len() >= f.window.GetCreditCost())
+	f.hasLackedCredit = f.hasLackedCredit || f.hasBacklog() && f.window.GetFreeCost() <= 0
+}
 
-func (f *flow) takeCredit(calls []replica.Call) batch {
+func (f *flow) takeCredit(calls []replica.Call, now time.Duration) batch {
+	f.nextSendTime = getNextSendTime(f.latency, now)
 	for _, c := range calls {
 		f.window.AddInFlight(int(c.(*call).cost))
 	}
@@ -124,9 +161,6 @@ func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call, now time.Duratio
 	if f.queue == nil {
 		f.queue, t.queued = admission.NewSenderQueue[replica.Call](t.pool), append(t.queued, f)
 	}
-	for index, c := range calls {
-		calls[index] = c.(*call).detachFromBatch()
-	}
 	return f.queue.Push(calls, now)
 }
 
@@ -135,16 +169,16 @@ func (f *flow) releaseCalls(now time.Duration) (batches []batch, refusals []refu
 	var calls []replica.Call
 	freeCost := f.window.GetFreeCost()
 	calls, refusals = f.queue.PopWhile(func(next replica.Call) bool {
-		hasCredit := freeCost > 0
+		isSent := freeCost > 0 && now >= f.nextSendTime
 		freeCost -= int(next.(*call).cost)
-		return hasCredit
+		return isSent
 	}, now)
-	f.publishQueueLength()
+	f.recordBacklog()
 	for _, c := range calls {
 		c.(*call).creditWait = now - c.(*call).arrival
 	}
 	for len(calls) > 0 {
-		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())])
+		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())], now)
 		batches, calls = append(batches, next), calls[len(next.calls):]
 	}
 	return batches, refusals

@@ -41,6 +41,8 @@ type forwarder struct {
 	peers           map[ids.NodeID]*forwardPeer
 	flows           flowTable
 	isReleasePosted bool
+	// releaseTime is when the earliest timer for releaseQueuedCalls fires, or zero.
+	releaseTime time.Duration
 }
 
 type forwardPeer struct {
@@ -144,7 +146,10 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 		f.removeLocked(pending)
 	}
 	if pending.flow != nil {
-		f.setCreditLocked(pending.flow, int(reply.Credit))
+		now := f.gateway.Runtime.Elapsed()
+		pending.flow.latency = now - pending.time
+		pending.flow.window.SetCredit(int(reply.Credit))
+		f.scheduleReleaseLocked(pending.flow, now)
 	}
 	f.recordReplyLocked(pending.node, reply)
 	peer := f.peers[pending.node]
@@ -289,7 +294,7 @@ func (f *forwarder) isMisdirected(pending *forward, c *call, route *pb.Route, no
 	switch {
 	case route.LeaderNodeId == uint64(pending.node):
 		return false
-	case route.Shard.Id != pending.route.Shard.Id && pending.flow != nil && pending.flow.queue != nil &&
+	case route.Shard.Id != pending.route.Shard.Id && pending.flow != nil && pending.flow.hasLackedCredit &&
 		now-pending.time < busyParentTimeout && !f.isSilent(pending, now):
 		return false
 	case isNewer && route.LeaderNodeId != 0:

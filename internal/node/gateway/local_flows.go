@@ -87,5 +87,6 @@ func (l *localForward) returnCredit() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	l.flow.window.AddInFlight(-l.cost)
-	f.setCreditLocked(l.flow, grantedCost)
+	l.flow.window.SetCredit(grantedCost)
+	f.scheduleReleaseLocked(l.flow, now)
 }

@@ -23,7 +23,9 @@ func (f *forwarder) sendToLeader(node ids.NodeID, route *pb.Route, calls []repli
 			continue
 		}
 		f.mu.Lock()
-		batches, refusals := f.flows.admitCalls(flowKey{node, route.Shard.ShardID(), class}, classCalls, now)
+		joined := f.flows.getFlow(flowKey{node, route.Shard.ShardID(), class})
+		batches, refusals := f.flows.admitCalls(joined, classCalls, now)
+		f.scheduleReleaseLocked(joined, now)
 		f.mu.Unlock()
 		unsent = append(unsent, f.sendBatches(node, route, batches)...)
 		f.gateway.refuseCalls(refusals)
@@ -97,9 +99,22 @@ func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batc
 	return unsent
 }
 
-func (f *forwarder) setCreditLocked(granted *flow, cost int) {
-	if granted.window.SetCredit(cost); granted.hasBacklog() {
+// scheduleReleaseLocked runs releaseQueuedCalls once queued may send. It does nothing unless that has calls and credit.
+func (f *forwarder) scheduleReleaseLocked(queued *flow, now time.Duration) {
+	switch sendTime := queued.nextSendTime; {
+	case !queued.hasBacklog() || queued.window.GetFreeCost() <= 0:
+	case now >= sendTime:
 		f.postReleaseLocked()
+	case f.releaseTime == 0 || sendTime < f.releaseTime:
+		f.releaseTime = sendTime
+		f.gateway.Runtime.After(sendTime-now, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if f.releaseTime == sendTime {
+				f.releaseTime = 0
+				f.postReleaseLocked()
+			}
+		})
 	}
 }
 
@@ -120,7 +135,7 @@ func (f *forwarder) postRelease() {
 // releaseQueuedCalls sends the calls that have got credit, and dispatches again those whose shard or leader has changed.
 func (f *forwarder) releaseQueuedCalls() {
 	f.mu.Lock()
-	flows := slices.Clone(f.flows.queued)
+	flows := slices.DeleteFunc(slices.Clone(f.flows.queued), func(queued *flow) bool { return !queued.hasBacklog() })
 	f.isReleasePosted = false
 	f.mu.Unlock()
 	for _, queued := range flows {
@@ -148,6 +163,7 @@ func (f *forwarder) releaseQueuedCalls() {
 func (f *forwarder) releaseFlow(queued *flow, route *pb.Route, now time.Duration) []replica.Call {
 	f.mu.Lock()
 	batches, refusals := queued.releaseCalls(now)
+	f.scheduleReleaseLocked(queued, now)
 	f.mu.Unlock()
 	f.gateway.refuseCalls(refusals)
 	return f.sendBatches(queued.node, route, batches)
@@ -172,6 +188,7 @@ func (f *forwarder) refuseLateCalls() {
 	f.mu.Lock()
 	for _, queued := range f.flows.queued {
 		refusals = append(refusals, queued.queue.RemoveLate(now)...)
+		queued.queue.ReplaceOlder(now-detachDelay, func(c replica.Call) replica.Call { return c.(*call).detachFromBatch() })
 	}
 	f.publishOverloadsLocked(now)
 	f.flows.removeIdleFlows(now)
@@ -194,6 +211,19 @@ func (f *forwarder) returnQueuedCalls() {
 func (g *Gateway) refuseCalls(refusals []refusal) {
 	for _, refused := range refusals {
 		g.Rejections.Add(1)
-		refused.Item.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: refused.Failure})
+		if c := refused.Item.(*call); g.hasUnavailableLeader(c.findRoute().GetShard().ShardID()) {
+			c.fail(pb.Outcome_OUTCOME_REJECTED, noProgress)
+		} else {
+			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: refused.Failure})
+		}
 	}
+}
+
+var noProgress = &pb.Failure{
+	Reason: pb.Failure_REASON_UNAVAILABLE, Message: "shard is making no progress", RetryDelayMs: admission.RetryDelayMs,
+}
+
+func (g *Gateway) hasUnavailableLeader(shard ids.ShardID) bool {
+	local := g.GetReplica(shard)
+	return local != nil && local.View().IsLeader && local.IsUnavailable()
 }

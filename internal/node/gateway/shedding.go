@@ -23,8 +23,8 @@ func (f *forwarder) publishOverloadsLocked(now time.Duration) {
 			queued.queue.RecordRefusal(now)
 			f.gateway.Rejections.Add(int64(shedCount))
 		}
-		queued.publishQueueLength()
-		if maxTimeout := queued.queue.GetRefusedTimeout(now); maxTimeout > 0 {
+		queued.recordBacklog()
+		if maxTimeout := queued.queue.GetRefusedTimeout(now); maxTimeout > 0 && !f.gateway.hasUnavailableLeader(queued.shard) {
 			overloads = append(overloads, overloadedFlow{queued, maxTimeout})
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	// Behind a backlog, it doubles up to maxBacklogDoublings times, so that the
 	// retries of a long stall do not take the CPU that its backlog needs.
 	maxBacklogDoublings = 2
-	// A refused request is not sent again in the second half of its timeout, up to maxLastAttemptTime.
+	// A refused request is not sent again in the last three quarters of its timeout, up to maxLastAttemptTime.
 	maxLastAttemptTime = 500 * time.Millisecond
 	// maxTimeoutDoublings caps an attempt's timeout at eight times the first.
 	maxTimeoutDoublings = 3
@@ -134,7 +134,7 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 
 // GetLastAttemptTime returns what must remain of timeout for a request to be sent to a busy shard.
 func GetLastAttemptTime(timeout time.Duration) time.Duration {
-	return min(timeout/2, maxLastAttemptTime)
+	return min(timeout/4*3, maxLastAttemptTime)
 }
 
 // Abort returns the result of a request that stops early, as at its deadline.

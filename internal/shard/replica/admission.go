@@ -63,15 +63,19 @@ func (l *leader) reject(failure *pb.Failure, calls ...Call) {
 	}
 }
 
-// rejectExcess refuses calls for which a queue had no room or time. The queue of a leader
-// that is cut off fills too, but there "overloaded" would be wrong: clients stay
-// with an overloaded node and shed load, and they must leave this one.
+// rejectExcess refuses calls for which a queue had no room or time.
 func (l *leader) rejectExcess(failure *pb.Failure, calls ...Call) {
-	isStalled := l.stall.GetCause() != leadership.NoStall && l.stall.GetCause() != leadership.StorageStall
-	if len(calls) > 0 && (isStalled || !l.followers.hasHeardMajority(isolationTimeout)) {
+	if len(calls) > 0 && l.isUnavailable() {
 		failure = stalled
 	}
 	l.reject(failure, calls...)
+}
+
+// isUnavailable reports whether the leader is stalled or cut off. Its queues then fill too, but "overloaded"
+// would be wrong: clients stay with an overloaded node and shed load, and they must leave this one.
+func (l *leader) isUnavailable() bool {
+	cause := l.stall.GetCause()
+	return cause != leadership.NoStall && cause != leadership.StorageStall || !l.followers.hasHeardMajority(isolationTimeout)
 }
 
 func reroute(calls []Call) {

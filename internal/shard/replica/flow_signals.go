@@ -13,7 +13,7 @@ const maxSaturatedRoundDuration = 20 * time.Millisecond
 type flowSignals struct {
 	commitDuration, readRoundDuration smoothedDuration
 	withheldCount                     atomic.Int64
-	isCoreSaturated                   atomic.Bool
+	isCoreSaturated, isUnavailable    atomic.Bool
 }
 
 // smoothedDuration is an exponentially weighted mean with one writer.
@@ -37,6 +37,9 @@ func (r *Replica) GetRoundDuration(isWrite bool) time.Duration {
 	}
 	return duration
 }
+
+// IsUnavailable reports whether the replica was a stalled or isolated leader at its last tick.
+func (r *Replica) IsUnavailable() bool { return r.flowSignals.isUnavailable.Load() }
 
 // CountWithheld adds requests that a gateway has not forwarded, for lack of credit, to the
 // shard's demand, by which placement sizes its relief. count is negative while a backlog drains.

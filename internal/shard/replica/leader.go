@@ -237,6 +237,7 @@ func (l *leader) tick() {
 	l.followers.tickSnapshots()
 	l.mover.tick()
 	l.load.tick()
+	l.replica.flowSignals.isUnavailable.Store(l.isUnavailable())
 	l.idleTicks++
 	if l.heartbeats.tick(); l.idleTicks >= quiesceTicks && l.heartbeats.isSuspended {
 		l.load.reset()
