@@ -24,7 +24,7 @@ func (f *forwarder) publishOverloadsLocked(now time.Duration) {
 			f.gateway.Rejections.Add(int64(shedCount))
 		}
 		queued.recordBacklog()
-		if maxTimeout := queued.queue.GetRefusedTimeout(now); maxTimeout > 0 && !f.gateway.hasUnavailableLeader(queued.shard) {
+		if maxTimeout := queued.queue.GetRefusedTimeout(now); maxTimeout > 0 {
 			overloads = append(overloads, overloadedFlow{queued, maxTimeout})
 		}
 	}
@@ -41,7 +41,7 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 	}
 	for _, overload := range *g.forwarder.overloads.Load() {
 		if overload.shard == ids.ShardID(shard.GetId()) && overload.class == write.GetClass() && write.GetTimeout() <= overload.maxTimeout &&
-			(write.IsLate || overload.hasFullQueue.Load()) {
+			(write.IsLate || overload.hasFullQueue.Load()) && !g.hasUnavailableLeader(overload.shard) {
 			overload.shedCount.Add(1)
 			return admission.OverloadedFailure
 		}
