@@ -144,3 +144,48 @@ func TestSplitRepeatsNoWriteThatABusyParentStillHolds(t *testing.T) {
 	f.answer(held, applied)
 	f.requireOutcomes(map[uint64]pb.Outcome{1: pb.Outcome_OUTCOME_APPLIED, 2: pb.Outcome_OUTCOME_APPLIED})
 }
+
+func TestSlowLeaderGetsFewerAndLargerForwards(t *testing.T) {
+	for latency, expectedCount := range map[time.Duration]int{time.Millisecond: 80, 16 * time.Millisecond: 21, time.Second / 10: 11} {
+		f := newFixture(t)
+		f.submit(newPut(0, "a"))
+		first := f.takeMessage(1)
+		f.RunFor(latency)
+		f.grantPuts(first, 1000)
+		for id := range uint64(80) {
+			f.submit(newPut(id, "a"))
+			f.RunFor(time.Millisecond)
+		}
+		f.RunFor(maxSpacing)
+		require.EqualValues(t, 81, f.ForwardedCount.Load())
+		require.InDelta(t, expectedCount, len(f.sent), 1)
+	}
+}
+
+func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	write := admission.EncodedWrite{Key: []byte("a"), Generation: 1, RemainingMs: 100}
+	require.Nil(t, f.ShedWrite(write))
+	for id := range uint64(15) {
+		request := newPut(id, "a")
+		request.RemainingMs = write.RemainingMs
+		f.RunFor(10 * time.Millisecond)
+		f.submit(request)
+	}
+	f.Tick()
+	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
+	for name, change := range map[string]func(*admission.EncodedWrite){
+		"another class":      func(w *admission.EncodedWrite) { w.Size = admission.MinLargeWriteBytes },
+		"a longer timeout":   func(w *admission.EncodedWrite) { w.RemainingMs = 10_000 },
+		"a stale generation": func(w *admission.EncodedWrite) { w.Generation = 2 },
+	} {
+		changed := write
+		change(&changed)
+		require.Nil(t, f.ShedWrite(changed), name)
+	}
+	f.RunFor(20 * time.Millisecond)
+	f.Tick()
+	require.Nil(t, f.ShedWrite(write), "the empty queue could not fill the window")
+	write.IsLate = true
+	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
+}
