@@ -15,8 +15,6 @@ import (
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
 
-const nodeCount = 3
-
 type cluster struct {
 	binary, directory string
 	// endpoints are the addresses of the proxies, which the nodes advertise.
@@ -26,7 +24,7 @@ type cluster struct {
 }
 
 func (c *cluster) startNodes() error {
-	for index := range nodeCount {
+	for index := range *nodeCount {
 		if err := c.startNode(index); err != nil {
 			return err
 		}
@@ -82,7 +80,7 @@ func (c *cluster) stopNodes() {
 }
 
 func (c *cluster) newCommand(arguments ...string) *exec.Cmd {
-	command := c.newProcess(nodeCount, append(arguments, "--endpoints", strings.Join(c.endpoints, ","))...)
+	command := c.newProcess(*nodeCount, append(arguments, "--endpoints", strings.Join(c.endpoints, ","))...)
 	command.Env = append(os.Environ(), "TMPDIR="+c.directory)
 	return command
 }

@@ -1,4 +1,4 @@
-// Command transfer times `splitkv import` on a new cluster of three local nodes, whose
+// Command transfer times `splitkv import` on a new cluster of local nodes, whose
 // connections pass through a proxy that adds a round trip. It then checks every record.
 package main
 
@@ -19,6 +19,7 @@ var (
 	mebibytes    = flag.Float64("mib", 256, "size of the keys and values")
 	valueBytes   = flag.Int("value-bytes", 256, "size of each random value")
 	isSorted     = flag.Bool("sorted", true, "write the input in key order")
+	nodeCount    = flag.Int("nodes", 3, "nodes")
 	shardCount   = flag.Int("shards", 16, "shards, from 1 to 1000")
 	roundTrip    = flag.Duration("round-trip", 3*time.Millisecond, "delay of the proxy, in both directions together")
 	coreLists    = flag.String("cores", "", "for taskset: the cores of each node and of the command, such as 0-3/4-7/8-11/12-15")
@@ -75,12 +76,15 @@ func measureCommands(binary, workDirectory string, data dataset, commands ...[]s
 	}
 	for _, arguments := range commands {
 		command, startedAt, nodeSeconds := c.newCommand(arguments...), time.Now(), c.readCPUSeconds()
-		if output, err := command.CombinedOutput(); err != nil {
+		stopProbe := startProbe(c.endpoints)
+		output, err := command.CombinedOutput()
+		seconds, state := time.Since(startedAt).Seconds(), command.ProcessState
+		probeResult := stopProbe()
+		if err != nil {
 			return fmt.Errorf("%v: %w: %s", arguments, err, output)
 		}
-		seconds, state := time.Since(startedAt).Seconds(), command.ProcessState
-		fmt.Printf("%s %s: %.0f MiB/s, %.2f s; CPU: command %.1f s, nodes %.1f s\n", binary, arguments[0],
-			*mebibytes/seconds, seconds, (state.UserTime() + state.SystemTime()).Seconds(), c.readCPUSeconds()-nodeSeconds)
+		fmt.Printf("%s %s: %.0f MiB/s, %.2f s; CPU: command %.1f s, nodes %.1f s; %s\n", binary, arguments[0],
+			*mebibytes/seconds, seconds, (state.UserTime() + state.SystemTime()).Seconds(), c.readCPUSeconds()-nodeSeconds, probeResult)
 	}
 	return data.checkCluster(c.endpoints)
 }

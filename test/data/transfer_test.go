@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -192,11 +191,12 @@ type failingStore struct {
 	successCount atomic.Int64
 }
 
-func (s *failingStore) LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
-	if len(records) > 1 && s.successCount.Add(-1) < 0 {
-		return nil, io.ErrUnexpectedEOF
+func (s *failingStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	if len(request.Load.GetConditionalRecords()) > 0 && s.successCount.Add(-1) < 0 {
+		done(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Message: "injected failure"}})
+		return
 	}
-	return s.Client.LoadEach(ctx, records, expectedVersions)
+	s.Client.Submit(request, timeout, done)
 }
 
 func TestResumedRestoreWritesOnlyUnwrittenRecords(t *testing.T) {
@@ -213,7 +213,7 @@ func TestResumedRestoreWritesOnlyUnwrittenRecords(t *testing.T) {
 			target := startCluster(t, 1, "order/2", "order/c")
 			store := &failingStore{Client: connect(t, target.Endpoints()...)}
 			store.successCount.Store(1)
-			require.ErrorIs(t, verified.Restore(t.Context(), store, new(backup.Progress)), io.ErrUnexpectedEOF)
+			require.ErrorContains(t, verified.Restore(t.Context(), store, new(backup.Progress)), "injected failure")
 			splitAt(t, target, "order/8")
 			if !hasDelete {
 				harness.RunOn(t, target, "restore", directory, "--resume").RequireSuccess(t)

@@ -2584,7 +2584,7 @@ var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
+	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -2779,7 +2779,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file2\xb4\r\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xd6\x0e\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2806,7 +2806,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vConfirmDisk\x12\x1e.splitkv.v1.ConfirmDiskRequest\x1a\x1f.splitkv.v1.ConfirmDiskResponse\x12J\n" +
 	"\tReadShard\x12\x1c.splitkv.v1.ReadShardRequest\x1a\x1d.splitkv.v1.ReadShardResponse0\x01\x12M\n" +
 	"\n" +
-	"WritePiece\x12\x1d.splitkv.v1.WritePieceRequest\x1a\x1e.splitkv.v1.WritePieceResponse0\x01\x12N\n" +
+	"WritePiece\x12\x1d.splitkv.v1.WritePieceRequest\x1a\x1e.splitkv.v1.WritePieceResponse0\x01\x12P\n" +
+	"\vVerifyPiece\x12\x1e.splitkv.v1.VerifyPieceRequest\x1a\x1f.splitkv.v1.VerifyPieceResponse0\x01\x12N\n" +
+	"\vLoadSection\x12\x1e.splitkv.v1.LoadSectionRequest\x1a\x1f.splitkv.v1.LoadSectionResponse\x12N\n" +
 	"\vProbeTarget\x12\x1e.splitkv.v1.ProbeTargetRequest\x1a\x1f.splitkv.v1.ProbeTargetResponse\x12W\n" +
 	"\x0eCaptureCluster\x12!.splitkv.v1.CaptureClusterRequest\x1a\".splitkv.v1.CaptureClusterResponse\x12T\n" +
 	"\rRetainCapture\x12 .splitkv.v1.RetainCaptureRequest\x1a!.splitkv.v1.RetainCaptureResponseB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
@@ -2877,10 +2879,14 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*BackupTarget)(nil),           // 48: splitkv.v1.BackupTarget
 	(*SplitShardRequest)(nil),      // 49: splitkv.v1.SplitShardRequest
 	(*SetCopyRateRequest)(nil),     // 50: splitkv.v1.SetCopyRateRequest
-	(*ProbeTargetRequest)(nil),     // 51: splitkv.v1.ProbeTargetRequest
-	(*SplitShardResponse)(nil),     // 52: splitkv.v1.SplitShardResponse
-	(*WritePieceResponse)(nil),     // 53: splitkv.v1.WritePieceResponse
-	(*ProbeTargetResponse)(nil),    // 54: splitkv.v1.ProbeTargetResponse
+	(*VerifyPieceRequest)(nil),     // 51: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),     // 52: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),     // 53: splitkv.v1.ProbeTargetRequest
+	(*SplitShardResponse)(nil),     // 54: splitkv.v1.SplitShardResponse
+	(*WritePieceResponse)(nil),     // 55: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),    // 56: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),    // 57: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),    // 58: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -2930,33 +2936,37 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	31, // 44: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
 	37, // 45: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
 	39, // 46: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	51, // 47: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	33, // 48: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	35, // 49: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 50: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 51: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 52: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	12, // 53: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	14, // 54: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	16, // 55: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	52, // 56: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	18, // 57: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	20, // 58: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	24, // 59: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	18, // 60: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	18, // 61: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	41, // 62: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	41, // 63: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	28, // 64: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	30, // 65: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	32, // 66: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	38, // 67: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	53, // 68: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	54, // 69: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	34, // 70: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	36, // 71: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	50, // [50:72] is the sub-list for method output_type
-	28, // [28:50] is the sub-list for method input_type
+	51, // 47: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	52, // 48: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	53, // 49: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	33, // 50: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	35, // 51: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 52: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 53: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 54: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	12, // 55: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	14, // 56: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	16, // 57: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	54, // 58: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	18, // 59: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	20, // 60: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	24, // 61: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	18, // 62: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	18, // 63: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	41, // 64: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	41, // 65: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	28, // 66: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	30, // 67: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	32, // 68: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	38, // 69: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	55, // 70: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	56, // 71: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	57, // 72: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	58, // 73: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	34, // 74: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	36, // 75: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	52, // [52:76] is the sub-list for method output_type
+	28, // [28:52] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2969,6 +2979,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 	}
 	file_api_splitkv_v1_backup_proto_init()
 	file_api_splitkv_v1_kv_proto_init()
+	file_api_splitkv_v1_restore_proto_init()
 	file_api_splitkv_v1_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -38,6 +38,8 @@ const (
 	Admin_ConfirmDisk_FullMethodName    = "/splitkv.v1.Admin/ConfirmDisk"
 	Admin_ReadShard_FullMethodName      = "/splitkv.v1.Admin/ReadShard"
 	Admin_WritePiece_FullMethodName     = "/splitkv.v1.Admin/WritePiece"
+	Admin_VerifyPiece_FullMethodName    = "/splitkv.v1.Admin/VerifyPiece"
+	Admin_LoadSection_FullMethodName    = "/splitkv.v1.Admin/LoadSection"
 	Admin_ProbeTarget_FullMethodName    = "/splitkv.v1.Admin/ProbeTarget"
 	Admin_CaptureCluster_FullMethodName = "/splitkv.v1.Admin/CaptureCluster"
 	Admin_RetainCapture_FullMethodName  = "/splitkv.v1.Admin/RetainCapture"
@@ -78,6 +80,9 @@ type AdminClient interface {
 	ReadShard(ctx context.Context, in *ReadShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadShardResponse], error)
 	// WritePiece is ReadShard into a file of a backup. It fails with FAILED_PRECONDITION if the node cannot write that.
 	WritePiece(ctx context.Context, in *WritePieceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WritePieceResponse], error)
+	// VerifyPiece and LoadSection read a file of a backup for a restore. They fail with FAILED_PRECONDITION if the node cannot.
+	VerifyPiece(ctx context.Context, in *VerifyPieceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyPieceResponse], error)
+	LoadSection(ctx context.Context, in *LoadSectionRequest, opts ...grpc.CallOption) (*LoadSectionResponse, error)
 	// ProbeTarget tests whether the receiving node shares a location with the caller.
 	ProbeTarget(ctx context.Context, in *ProbeTargetRequest, opts ...grpc.CallOption) (*ProbeTargetResponse, error)
 	// CaptureCluster makes the leaders of all user shards keep states that existed
@@ -303,6 +308,35 @@ func (c *adminClient) WritePiece(ctx context.Context, in *WritePieceRequest, opt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_WritePieceClient = grpc.ServerStreamingClient[WritePieceResponse]
 
+func (c *adminClient) VerifyPiece(ctx context.Context, in *VerifyPieceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyPieceResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_VerifyPiece_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[VerifyPieceRequest, VerifyPieceResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_VerifyPieceClient = grpc.ServerStreamingClient[VerifyPieceResponse]
+
+func (c *adminClient) LoadSection(ctx context.Context, in *LoadSectionRequest, opts ...grpc.CallOption) (*LoadSectionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LoadSectionResponse)
+	err := c.cc.Invoke(ctx, Admin_LoadSection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ProbeTarget(ctx context.Context, in *ProbeTargetRequest, opts ...grpc.CallOption) (*ProbeTargetResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeTargetResponse)
@@ -368,6 +402,9 @@ type AdminServer interface {
 	ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error
 	// WritePiece is ReadShard into a file of a backup. It fails with FAILED_PRECONDITION if the node cannot write that.
 	WritePiece(*WritePieceRequest, grpc.ServerStreamingServer[WritePieceResponse]) error
+	// VerifyPiece and LoadSection read a file of a backup for a restore. They fail with FAILED_PRECONDITION if the node cannot.
+	VerifyPiece(*VerifyPieceRequest, grpc.ServerStreamingServer[VerifyPieceResponse]) error
+	LoadSection(context.Context, *LoadSectionRequest) (*LoadSectionResponse, error)
 	// ProbeTarget tests whether the receiving node shares a location with the caller.
 	ProbeTarget(context.Context, *ProbeTargetRequest) (*ProbeTargetResponse, error)
 	// CaptureCluster makes the leaders of all user shards keep states that existed
@@ -441,6 +478,12 @@ func (UnimplementedAdminServer) ReadShard(*ReadShardRequest, grpc.ServerStreamin
 }
 func (UnimplementedAdminServer) WritePiece(*WritePieceRequest, grpc.ServerStreamingServer[WritePieceResponse]) error {
 	return status.Error(codes.Unimplemented, "method WritePiece not implemented")
+}
+func (UnimplementedAdminServer) VerifyPiece(*VerifyPieceRequest, grpc.ServerStreamingServer[VerifyPieceResponse]) error {
+	return status.Error(codes.Unimplemented, "method VerifyPiece not implemented")
+}
+func (UnimplementedAdminServer) LoadSection(context.Context, *LoadSectionRequest) (*LoadSectionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LoadSection not implemented")
 }
 func (UnimplementedAdminServer) ProbeTarget(context.Context, *ProbeTargetRequest) (*ProbeTargetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeTarget not implemented")
@@ -800,6 +843,35 @@ func _Admin_WritePiece_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_WritePieceServer = grpc.ServerStreamingServer[WritePieceResponse]
 
+func _Admin_VerifyPiece_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(VerifyPieceRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).VerifyPiece(m, &grpc.GenericServerStream[VerifyPieceRequest, VerifyPieceResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_VerifyPieceServer = grpc.ServerStreamingServer[VerifyPieceResponse]
+
+func _Admin_LoadSection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoadSectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).LoadSection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_LoadSection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).LoadSection(ctx, req.(*LoadSectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ProbeTarget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ProbeTargetRequest)
 	if err := dec(in); err != nil {
@@ -930,6 +1002,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_ConfirmDisk_Handler,
 		},
 		{
+			MethodName: "LoadSection",
+			Handler:    _Admin_LoadSection_Handler,
+		},
+		{
 			MethodName: "ProbeTarget",
 			Handler:    _Admin_ProbeTarget_Handler,
 		},
@@ -951,6 +1027,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WritePiece",
 			Handler:       _Admin_WritePiece_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "VerifyPiece",
+			Handler:       _Admin_VerifyPiece_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -45,10 +46,13 @@ type Service struct {
 	splits  splitCache
 
 	pieceYielder env.Yielder
+	pieceReaders *semaphore.Weighted
 }
 
 // New returns a Service for a node that has not started.
-func New(options Options) *Service { return &Service{options: options} }
+func New(options Options) *Service {
+	return &Service{options: options, pieceReaders: semaphore.NewWeighted(maxPieceReaderCount)}
+}
 
 // Start makes the service operate through a started node.
 func (s *Service) Start(started *node.Node) {

@@ -70,6 +70,8 @@ var accessTable = map[string]access{
 	pb.Admin_RetainCapture_FullMethodName:  operateAccess,
 	pb.Admin_WritePiece_FullMethodName:     operateAccess,
 	pb.Admin_ProbeTarget_FullMethodName:    operateAccess,
+	pb.Admin_VerifyPiece_FullMethodName:    operateAccess,
+	pb.Admin_LoadSection_FullMethodName:    operateAccess,
 	pb.Admin_ReadShard_FullMethodName:      operateAccess,
 
 	// Nodes poll Describe and Join while they wait for a cluster.

@@ -141,8 +141,15 @@ func (r *errorRecorder) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Read passes each block's content and size to visit. Only a nil result shows that they matched the descriptor.
-func Read(ctx context.Context, store objectstore.Store, piece *Descriptor, visit func(content *pb.LoadRequest, byteCount int) error) error {
+// BlockVisitor receives a block's content and size.
+type BlockVisitor = func(content *pb.LoadRequest, byteCount int) error
+
+// Read passes each block to visit. Only a nil result shows that they matched the descriptor.
+func Read(ctx context.Context, store objectstore.Store, piece *Descriptor, visit BlockVisitor) error {
+	return readFile(ctx, store, piece, func(block []byte, content *pb.LoadRequest) error { return visit(content, len(block)) })
+}
+
+func readFile(ctx context.Context, store objectstore.Store, piece *Descriptor, visit func(block []byte, content *pb.LoadRequest) error) error {
 	input, err := store.Open(ctx, piece.File, 0)
 	if err == nil {
 		defer input.Close()
@@ -154,7 +161,7 @@ func Read(ctx context.Context, store objectstore.Store, piece *Descriptor, visit
 	return err
 }
 
-func readBlocks(source io.Reader, piece *Descriptor, visit func(content *pb.LoadRequest, byteCount int) error) error {
+func readBlocks(source io.Reader, piece *Descriptor, visit func(block []byte, content *pb.LoadRequest) error) error {
 	checker, input := NewChecker(piece), &errorRecorder{Reader: source}
 	for {
 		block, content, err := ReadBlock(input)
@@ -169,7 +176,7 @@ func readBlocks(source io.Reader, piece *Descriptor, visit func(content *pb.Load
 		if err != nil {
 			return fmt.Errorf("%w: %s at byte %d: %w", ErrCorrupt, piece.File, checker.ByteCount, err)
 		}
-		if err := visit(content, len(block)); err != nil {
+		if err := visit(block, content); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,7 @@ func FuzzReadPiece(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		piece := &Descriptor{Start: []byte("a"), End: []byte("z")}
 		var lastKey []byte
-		err := readBlocks(bytes.NewReader(data), piece, func(content *pb.LoadRequest, _ int) error {
+		err := readBlocks(bytes.NewReader(data), piece, func(_ []byte, content *pb.LoadRequest) error {
 			for _, result := range content.IdempotencyResults {
 				require.True(t, piece.GetRange().Contains(result.Partition))
 			}

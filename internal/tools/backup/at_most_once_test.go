@@ -126,37 +126,59 @@ func TestRestoreRepeatsOnlyUnwrittenRecords(t *testing.T) {
 	}
 }
 
-// suspendedStore calls afterLoad between its command's loads.
+// suspendedStore calls beforeRequest before it sends each request with a mark.
 type suspendedStore struct {
 	*fakeCluster
-	afterLoad func(records []client.Record)
+	beforeRequest func()
 }
 
-func (s suspendedStore) LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
-	defer s.afterLoad(records)
-	return s.fakeCluster.LoadEach(ctx, records, expectedVersions)
+func (s suspendedStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	if request.Load.GetMark() != nil {
+		s.beforeRequest()
+	}
+	s.fakeCluster.Submit(request, timeout, done)
 }
 
 func TestSuspendedRestoreStopsAfterAnotherTookOver(t *testing.T) {
+	source, verified := createVerifiedBackup(t)
+	for requestIndex := 0; ; requestIndex++ {
+		target, remainingCount := newFakeCluster("e"), requestIndex
+		err := verified.Restore(t.Context(), suspendedStore{target, func() {
+			if target.records[verified.getMarkerKey()].Version == 0 {
+				return
+			}
+			if remainingCount--; remainingCount == -1 {
+				assert.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
+				assert.Equal(t, source.getValues(), target.getValues())
+				assert.Empty(t, target.marks)
+				clear(target.records)
+			}
+		}}, new(Progress))
+		if remainingCount >= 0 {
+			require.NoError(t, err)
+			require.Greater(t, requestIndex, 5)
+			return
+		}
+		require.Empty(t, target.records, "suspended before request %d", requestIndex)
+		require.ErrorIs(t, err, ErrInUse)
+	}
+}
+
+func TestResumeOutwaitsOnlyLoadsOfIdempotencyResults(t *testing.T) {
 	_, verified := createVerifiedBackup(t)
-	target := newFakeCluster()
 	var waitedUntil time.Time
 	defer func(original func(context.Context, time.Time) error) { waitUntil = original }(waitUntil)
+	target := newFakeCluster()
 	waitUntil = func(_ context.Context, instant time.Time) error {
-		assert.NotContains(t, target.records, "d")
+		assert.Empty(t, target.results)
 		waitedUntil = instant
 		return nil
 	}
+	require.NoError(t, verified.newRestoreRun(target, new(Progress)).takeOwnership(t.Context()))
 	settledAt := time.Now().Add(minRestoreLoadTimeout + client.SettleDelay)
-	err := verified.Restore(t.Context(), suspendedStore{target, func(records []client.Record) {
-		if hasValue(records, "a") {
-			assert.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
-			target.deleteKey("i")
-		}
-	}}, new(Progress))
-	require.NotContains(t, target.records, "i")
-	require.ErrorIs(t, err, ErrInUse)
+	require.Error(t, verified.Resume(interruptAt(t, target, "d", true), target, new(Progress)))
 	require.True(t, waitedUntil.After(settledAt), "the second run must outwait a load that passed its ownership check")
+	require.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
 }
 
 func TestRestoreWritesIdempotencyResultsBeforeAnyRecord(t *testing.T) {

@@ -113,3 +113,11 @@ func (c *fakeCluster) putValue(key, value string) {
 func (c *fakeCluster) deleteKey(key string) {
 	c.applyLoad([]client.Record{{Key: key, ExpiresAt: pastExpiry}}, nil)
 }
+
+// selectElements returns nil if values is nil.
+func selectElements[T any](values []T, indexes []int) (selected []T) {
+	for _, index := range indexes[:min(len(indexes), len(values))] {
+		selected = append(selected, values[index])
+	}
+	return selected
+}

@@ -26,6 +26,8 @@ func (c *fakeCluster) submitMarkedLoad(load *pb.LoadRequest) (response *pb.Respo
 	}
 	if rejected, isRejection := errors.AsType[*client.RejectedError](err); isRejection {
 		return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: rejected.Reason}}
+	} else if errors.Is(err, errInterrupted) {
+		return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Message: err.Error()}}
 	} else if err != nil {
 		return &pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN}
 	}

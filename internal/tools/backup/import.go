@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
@@ -127,11 +126,8 @@ func (r *importRun) openRoot(ctx context.Context, checkpoint *checkpointFile) er
 			root, err = createMark(ctx, r.store, r.root)
 		}
 	}
-	if isRejected(err, client.ReasonInvalid) {
-		return fmt.Errorf("this command needs a cluster whose upgrade from release 7502f6a has finished; "+
-			"until then, import with that release's command: %w", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return explainFirstMarkError(err)
 	}
 	r.root = root.markName
 	if r.comparesEarlierRuns = root.isStarted(); r.comparesEarlierRuns {

@@ -51,6 +51,15 @@ func createMark(ctx context.Context, store Store, name markName) (*loadMark, err
 	return m, m.sendAction(ctx, pb.LoadMarkRequest_ACTION_CREATE, nil)
 }
 
+// explainFirstMarkError takes the error of a command's first createMark.
+func explainFirstMarkError(err error) error {
+	if isRejected(err, client.ReasonInvalid) {
+		return fmt.Errorf("this command needs a cluster whose upgrade from release 7502f6a has finished; "+
+			"until then, use that release's command: %w", err)
+	}
+	return err
+}
+
 // readMark returns errImportFinished if the mark is absent.
 func readMark(ctx context.Context, store Store, name markName) (*loadMark, error) {
 	m := &loadMark{markName: name, store: store}
@@ -70,6 +79,11 @@ func deleteMarks(ctx context.Context, store Store, root markName, descendants []
 	if err := deleteMark(ctx, store, root); err != nil {
 		return err
 	}
+	deleteDescendants(ctx, store, descendants)
+	return nil
+}
+
+func deleteDescendants(ctx context.Context, store Store, descendants []markName) {
 	ctx, cancel := context.WithTimeout(ctx, markDeletionTimeout)
 	defer cancel()
 	var group errgroup.Group
@@ -78,7 +92,6 @@ func deleteMarks(ctx context.Context, store Store, root markName, descendants []
 		group.Go(func() error { return deleteMark(ctx, store, name) })
 	}
 	_ = group.Wait()
-	return nil
 }
 
 // abandonImport finds the descendants of root, and deletes them with it.

@@ -15,12 +15,8 @@ import (
 	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
 
-const (
-	// importBatchBytes bounds a request, and so the time for which it delays its shard's other writes.
-	importBatchBytes = 512 << 10
-	// parallelRangeCount ranges are read and loaded at once, each with one request in flight.
-	parallelRangeCount = 48
-)
+// importBatchBytes bounds a request, and so the time for which it delays its shard's other writes.
+const importBatchBytes = 512 << 10
 
 // importRun is one command's part of an import.
 type importRun struct {
@@ -31,8 +27,8 @@ type importRun struct {
 	expiry   expiryChecker
 	// offset is added to the input's versions, not to the shards' counters, so
 	// repeated and resumed imports of one input do not accumulate offsets.
-	offset     epochOffset
-	rangeSlots *semaphore.Weighted
+	offset  epochOffset
+	leaders leaderSlots
 
 	// These are set before the first range is loaded.
 	root markName
@@ -49,7 +45,7 @@ type importRun struct {
 func newImportRun(store Store, input *recordsort.Input, options ImportOptions, progress *Progress) *importRun {
 	return &importRun{
 		store: store, input: input, options: options, progress: progress, expiry: expiryChecker{store: store},
-		offset: drawEpochOffset(minImportOffset), rangeSlots: semaphore.NewWeighted(parallelRangeCount),
+		offset: drawEpochOffset(minImportOffset), leaders: leaderSlots{store: store},
 	}
 }
 
@@ -75,10 +71,10 @@ func (r *importRun) loadInput(ctx context.Context) (err error) {
 // startRange loads the keys from name.start up to end, through that mark and its descendants.
 func (r *importRun) startRange(ctx context.Context, group *errgroup.Group, name markName, end []byte) {
 	group.Go(func() error {
-		if err := r.rangeSlots.Acquire(ctx, 1); err != nil {
+		if err := r.plan.rangeSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer r.rangeSlots.Release(1)
+		defer r.plan.rangeSlots.Release(1)
 		mark, err := r.loadRange(ctx, name, end)
 		if err != nil || mark == nil {
 			return err
@@ -148,7 +144,11 @@ func (r *importRun) openMark(ctx context.Context, name markName) (*loadMark, err
 }
 
 // advanceMark sends the records of cursor, until none remains or the mark is divided.
-func (r *importRun) advanceMark(ctx context.Context, mark *loadMark, cursor *recordsort.Cursor, end []byte) (err error) {
+func (r *importRun) advanceMark(ctx context.Context, mark *loadMark, cursor *recordsort.Cursor, end []byte) error {
+	_, slots, err := r.leaders.findLeader(ctx, mark.start)
+	if err != nil {
+		return err
+	}
 	var batch []*pb.Record
 	for !mark.isDivided() && (len(batch) > 0 || cursor.HasNext()) {
 		if len(batch) == 0 {
@@ -157,7 +157,7 @@ func (r *importRun) advanceMark(ctx context.Context, mark *loadMark, cursor *rec
 			if !cursor.HasNext() {
 				end = keys.Successor(batch[len(batch)-1].Key)
 			}
-			err = r.sendBatch(ctx, mark, batch, end)
+			err = r.sendBatch(ctx, mark, slots, batch, end)
 		}
 		if err != nil {
 			return err
@@ -181,11 +181,10 @@ func (r *importRun) readBatch(cursor *recordsort.Cursor) ([]*pb.Record, error) {
 }
 
 // sendBatch divides the rest of the mark's range instead, if the plan has a boundary before end.
-func (r *importRun) sendBatch(ctx context.Context, mark *loadMark, batch []*pb.Record, end []byte) error {
+func (r *importRun) sendBatch(ctx context.Context, mark *loadMark, slots *semaphore.Weighted, batch []*pb.Record, end []byte) error {
 	if starts := r.plan.listChildStarts(batch[0].Key, end); len(starts) > 1 {
 		return mark.divideRange(ctx, starts)
 	}
-	slots := r.plan.getRequestSlots(batch[0].Key)
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
 // parallelProbeCount lost shards are probed at once, since each lost node takes a dial timeout.
@@ -130,11 +131,11 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 	if err := visit(header); err != nil {
 		return err
 	}
-	for _, piece := range pieces {
-		if err := s.earlier.visitPiece(ctx, piece, func(next block) error {
+	for _, descriptor := range pieces {
+		if err := piece.Read(ctx, s.earlier.store, &descriptor, func(next *pb.LoadRequest, _ int) error {
 			return visit(&pb.ReadShardResponse{
-				Records: slices.DeleteFunc(next.records, func(record *pb.Record) bool { return !span.Contains(record.Key) }),
-				IdempotencyResults: slices.DeleteFunc(next.results, func(result *pb.IdempotencyResult) bool {
+				Records: slices.DeleteFunc(next.Records, func(record *pb.Record) bool { return !span.Contains(record.Key) }),
+				IdempotencyResults: slices.DeleteFunc(next.IdempotencyResults, func(result *pb.IdempotencyResult) bool {
 					return !span.Contains(result.Partition)
 				}),
 			})

@@ -2,15 +2,21 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 )
+
+const lowestKey = "\x00"
 
 // ErrNotEmpty means that a restore found records in its target.
 var ErrNotEmpty = errors.New("the cluster is not empty")
@@ -47,7 +53,7 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 		return err
 	}
 	run := b.newRestoreRun(store, progress)
-	if err := run.marker.takeOwnership(ctx); err != nil {
+	if err := run.takeOwnership(ctx); err != nil {
 		return err
 	}
 	return run.finishRestore(ctx)
@@ -63,17 +69,25 @@ type restoreRun struct {
 	progress *Progress
 	marker   *restoreMarker
 	expiry   expiryChecker
-	// mayHaveRecords means that an earlier run has reached the records.
-	mayHaveRecords bool
+	leaders  leaderSlots
+	// markGeneration proves to a shard that another has allowed marks.
+	markGeneration uint64
+	commandSlots   *semaphore.Weighted
+	// completeSections maps each *section whose records a resumed run has all found to their count.
+	completeSections sync.Map
+	// earlierProgress sums those sections, which would distort the estimate of the time left.
+	earlierProgress Progress
 
-	missingMutex sync.Mutex
+	// mutex also serializes Verified.Notify.
+	mutex        sync.Mutex
 	missingCount int
+	marks        []markName
 }
 
 func (b *Verified) newRestoreRun(store Store, progress *Progress) *restoreRun {
 	return &restoreRun{
 		backup: b, store: store, progress: progress, marker: &restoreMarker{store: store, key: b.getMarkerKey()},
-		expiry: expiryChecker{store: store},
+		expiry: expiryChecker{store: store}, leaders: leaderSlots{store: store}, commandSlots: semaphore.NewWeighted(commandLoadCount),
 	}
 }
 
@@ -81,10 +95,23 @@ func (r *restoreRun) isOwnKey(key string) bool {
 	return key == r.marker.key || strings.HasPrefix(key, expiryProbePrefix)
 }
 
-// finishRestore requires that the run owns the marker, and that no load of an earlier run can apply.
+// takeOwnership changes nothing in a cluster that allows no marks.
+func (r *restoreRun) takeOwnership(ctx context.Context) error {
+	probe, err := createMark(ctx, r.store, markName{start: []byte(lowestKey), id: []byte("restore")})
+	if err != nil {
+		return explainFirstMarkError(err)
+	}
+	if err := deleteMark(ctx, r.store, probe.markName); err != nil {
+		return err
+	}
+	r.markGeneration = probe.generation
+	return r.marker.takeOwnership(ctx)
+}
+
+// finishRestore requires that the run owns the marker, and that no earlier run's load of idempotency results can apply.
 func (r *restoreRun) finishRestore(ctx context.Context) error {
 	deleteMarker := func() error { return r.marker.updateValue(ctx, pastExpiry, func(*markerValue) {}) }
-	if r.mayHaveRecords = r.marker.getValue().Versions != (versionPlan{}); !r.mayHaveRecords {
+	if r.marker.getValue().LoadID == "" {
 		if err := r.prepareCluster(ctx); errors.Is(err, ErrNotEmpty) {
 			return errors.Join(err, deleteMarker())
 		} else if err != nil {
@@ -94,8 +121,11 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 	if err := r.restoreRecords(ctx); err != nil {
 		return err
 	}
-	if err := deleteMarker(); err != nil || r.missingCount == 0 {
+	if err := deleteMarker(); err != nil {
 		return err
+	}
+	if deleteDescendants(ctx, r.store, r.marks); r.missingCount == 0 {
+		return nil
 	}
 	return fmt.Errorf("restored all but %d records: %w", r.missingCount, ErrMissingKeys)
 }
@@ -119,19 +149,20 @@ func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	if err := r.markResultsMissing(ctx, missingDuration); err != nil {
 		return err
 	}
-	if r.backup.hasResults.Load() {
-		if err := r.backup.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
-			return r.loadIdempotencyResults(ctx, next.results)
-		}); err != nil {
-			return err
-		}
+	withResults := slices.DeleteFunc(slices.Clone(r.backup.sections), func(next *section) bool { return !next.HasIdempotencyResults })
+	if err := visitSections(ctx, withResults, requestsPerLeader, func(ctx context.Context, next *section) error {
+		return next.readBlocks(ctx, func(content *pb.LoadRequest, _ int) error {
+			return r.loadIdempotencyResults(ctx, content.IdempotencyResults)
+		})
+	}); err != nil {
+		return err
 	}
-	if r.backup.hasResults.Load() || missingDuration > 0 {
+	if len(withResults) > 0 || missingDuration > 0 {
 		if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
 			return err
 		}
 	}
-	return r.marker.updateValue(ctx, time.Time{}, func(value *markerValue) { value.Versions = newVersionPlan(epochStart) })
+	return r.marker.updateValue(ctx, time.Time{}, func(value *markerValue) { value.LoadID = rand.Text() })
 }
 
 // getMissingResultsDuration returns the time until the idempotency results that the backup lacks would have expired, or zero.

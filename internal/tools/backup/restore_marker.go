@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	restoreMarkerVersion  = 1
+	restoreMarkerVersion  = 2
 	minRestoreLoadTimeout = 5 * time.Second
 )
 
@@ -25,8 +25,8 @@ type markerValue struct {
 	// Owner identifies the only run that may write.
 	Owner             string `json:"owner"`
 	HasMaxLoadTimeout bool   `json:"has_max_load_timeout"`
-	// Versions is zero until the idempotency results are restored, and records may be written.
-	Versions versionPlan `json:"versions"`
+	// LoadID names the marks of the records. It is empty until the idempotency results are restored.
+	LoadID string `json:"load_id"`
 }
 
 // restoreMarker is one run's hold on that key. It bounds how long the run's loads can apply, so that a

@@ -2,158 +2,194 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
-const (
-	// restoreVersionStep separates the Versions of consecutive blocks. As many other
-	// writes to a shard take away the proof that one more block is unwritten.
-	restoreVersionStep = 1 << 24
-	// parallelSpanCount spans of the target are written at once.
-	parallelSpanCount = 8
-)
+// Each section of a backup has a mark, as a range of an import has; see import_mark.go. At each shard
+// boundary, the mark hands the rest of the section to one child. The restore's marker takes the place of the root.
 
-// versionPlan gives each record of a backup the same Version in every run of one restore.
-type versionPlan struct {
-	First uint64 `json:"first,string"`
-	Max   uint64 `json:"max,string"`
-}
+// commandLoadCount bounds the memory of the sections that the command itself reads.
+const commandLoadCount = 64
 
-// newVersionPlan leaves room above epochStart for the loads of idempotency results.
-func newVersionPlan(epochStart uint64) versionPlan {
-	const reservedVersionCount = 1 << 30
-	return versionPlan{First: epochStart + reservedVersionCount, Max: max(epochStart, pb.GetMaxLoadedVersion(time.Now()))}
-}
-
-func (p versionPlan) getVersion(blockIndex int) uint64 {
-	return min(p.First+uint64(blockIndex)*restoreVersionStep, p.Max)
-}
-
-// restoreRecords writes each shard of the target in key order, as ordered_load.go requires.
 func (r *restoreRun) restoreRecords(ctx context.Context) error {
-	spans, err := r.listSpans(ctx)
+	routes, err := listAllRoutes(ctx, r.store)
 	if err != nil {
 		return err
 	}
-	r.backup.addTotalBytes(r.progress)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelSpanCount)
-	for _, span := range spans {
-		group.Go(func() error { return r.restoreSpan(ctx, span) })
-	}
-	return group.Wait()
-}
-
-// listSpans cuts the key space at boundaries of the target's shards: at most one in each piece, so that none is read more than twice.
-func (r *restoreRun) listSpans(ctx context.Context) ([]keys.Range, error) {
-	var firstRoutes []*pb.Route
-	for _, piece := range r.backup.Manifest.Pieces {
-		routes, err := listRoutePage(ctx, r.store, piece.GetRange())
-		if err != nil {
-			return nil, err
-		}
-		if index := slices.IndexFunc(routes, func(route *pb.Route) bool { return piece.GetRange().Contains(route.GetShard().GetStart()) }); index >= 0 {
-			firstRoutes = append(firstRoutes, routes[index])
-		}
-	}
-	return cutAtRoutes([]keys.Range{{}}, firstRoutes), nil
-}
-
-func (r *restoreRun) restoreSpan(ctx context.Context, span keys.Range) error {
-	versions := r.marker.getValue().Versions
-	for _, piece := range r.backup.Manifest.Pieces {
-		if overlap := span.Intersect(piece.GetRange()); !overlap.Contains(overlap.Start) {
-			continue
-		}
-		if err := r.backup.visitPiece(ctx, piece, func(next block) error {
-			overlap := span.Intersect(next.span)
-			if next.results != nil || !overlap.Contains(overlap.Start) {
-				return nil
-			}
-			blockIndex, _ := slices.BinarySearch(r.backup.blockStarts, string(next.span.Start))
-			records := convertRecords(next.records)
-			for index := range records {
-				records[index].Version = versions.getVersion(blockIndex)
-			}
-			records = slices.DeleteFunc(records, func(record client.Record) bool { return !span.Contains([]byte(record.Key)) })
-			if !bytes.Equal(overlap.Start, next.span.Start) {
-				next.byteCount = 0 // The previous span counts them.
-			}
-			if err := r.restoreBlock(ctx, overlap, records); err != nil {
-				return err
-			}
-			r.progress.add(len(records), next.byteCount)
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// restoreBlock takes all the backup's records in span.
-func (r *restoreRun) restoreBlock(ctx context.Context, span keys.Range, records []client.Record) (err error) {
-	// vanished holds the records whose keys are absent, although they may have been written.
-	var vanished []client.Record
-	if r.mayHaveRecords {
-		if records, vanished, err = r.classifyMissingRecords(ctx, span, records); err != nil {
-			return err
-		}
-	}
-	results, err := loadAtMostOnce(ctx, r.store, r.marker, records)
-	if err != nil {
-		return err
-	}
-	var unconfirmedKeys []string
-	recordsByKey := map[string]client.Record{}
-	for index, result := range results {
-		if record := records[index]; result.Outcome != pb.Outcome_OUTCOME_APPLIED {
-			unconfirmedKeys, recordsByKey[record.Key] = append(unconfirmedKeys, record.Key), record
-		}
-	}
-	if err := visitRecords(ctx, r.store, unconfirmedKeys, func(current client.Record) error {
-		if expected := recordsByKey[current.Key]; current.Version == 0 {
-			vanished = append(vanished, expected)
-		} else if !hasEqualContent(current, expected) {
-			return fmt.Errorf("%w: another client wrote key %.100q during the restore", ErrNotEmpty, current.Key)
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	deleted, err := r.expiry.listDeleted(ctx, vanished)
-	r.missingMutex.Lock()
-	defer r.missingMutex.Unlock()
-	for _, record := range deleted {
-		r.missingCount++
-		notifyMissingKey(r.backup.Notify, record.Key)
+	r.progress.startPhase("restored", r.backup.getByteCount())
+	err = visitSections(ctx, interleaveShards(r.backup.sections, listShardStarts(routes)), countParallelLoads(routes), r.restoreSection)
+	switch {
+	case err == nil:
+		r.progress.add(int(r.earlierProgress.RecordCount.Load()), int(r.earlierProgress.ByteCount.Load()))
+	case errors.Is(err, errImportFinished):
+		return errMarkerLost
+	case isRejected(err, client.ReasonInvalid):
+		return fmt.Errorf("%w; %w", err, ErrPartlyWritten)
 	}
 	return err
 }
 
-func (r *restoreRun) classifyMissingRecords(
-	ctx context.Context, span keys.Range, records []client.Record,
-) (unwritten, vanished []client.Record, err error) {
-	missing, err := r.listMissingRecords(ctx, span, records)
-	if err != nil {
-		return nil, nil, err
+// interleaveShards orders sections so that all shards of the target fill side by side, and end together.
+func interleaveShards(sections []*section, shardStarts [][]byte) []*section {
+	sectionsByShard := map[int][]*section{}
+	for _, next := range sections {
+		shardIndex := countKeysThrough(shardStarts, next.FirstKey)
+		sectionsByShard[shardIndex] = append(sectionsByShard[shardIndex], next)
 	}
-	isUnwritten, err := proveUnwritten(ctx, r.store, missing)
-	for index := range isUnwritten {
-		if isUnwritten[index] {
-			unwritten = append(unwritten, missing[index])
-		} else {
-			vanished = append(vanished, missing[index])
+	shares := map[*section]float64{}
+	for _, ofShard := range sectionsByShard {
+		for index, next := range ofShard {
+			shares[next] = float64(index) / float64(len(ofShard))
 		}
 	}
-	return unwritten, vanished, err
+	return slices.SortedStableFunc(slices.Values(sections), func(a, b *section) int { return cmp.Compare(shares[a], shares[b]) })
+}
+
+// sectionLoad is one run's work on a section.
+type sectionLoad struct {
+	*restoreRun
+	section *section
+	// mark is the last of the section's marks.
+	mark *loadMark
+	// earlierConflictCount is the part of mark's count that an earlier run has reported.
+	earlierConflictCount int64
+}
+
+func (r *restoreRun) restoreSection(ctx context.Context, next *section) error {
+	if len(next.FirstKey) == 0 {
+		r.progress.add(0, int(next.ByteCount))
+		return nil
+	}
+	l := &sectionLoad{restoreRun: r, section: next}
+	handledKey, err := l.openLastMark(ctx)
+	if err != nil {
+		return err
+	}
+	if recordCount, isComplete := r.completeSections.Load(next); isComplete {
+		r.earlierProgress.add(recordCount.(int), int(next.ByteCount))
+		r.progress.TotalBytes.Add(-int64(next.ByteCount))
+		return nil
+	}
+	if len(handledKey) > 0 {
+		if err := r.reportDeletedRecords(ctx, next, handledKey); err != nil {
+			return err
+		}
+	}
+	for isFinished := false; !isFinished && err == nil; {
+		isFinished, err = l.loadFromNextShard(ctx)
+	}
+	return err
+}
+
+// openLastMark returns the last key that earlier runs have handled.
+func (l *sectionLoad) openLastMark(ctx context.Context) (handledKey []byte, _ error) {
+	id := sha256.Sum256(fmt.Appendf(nil, "%s %x", l.marker.getValue().LoadID, l.section.FirstKey))
+	name := markName{start: l.section.FirstKey, id: id[:markIDBytes], parentGeneration: l.markGeneration}
+	for ; ; name = l.mark.getChildName(0) {
+		if err := l.openMark(ctx, name); err != nil {
+			return nil, err
+		}
+		if len(l.mark.state.LastKey) > 0 {
+			handledKey = l.mark.state.LastKey
+		}
+		if l.earlierConflictCount = l.mark.state.ConflictCount; !l.mark.isDivided() {
+			return handledKey, nil
+		}
+	}
+}
+
+func (l *sectionLoad) openMark(ctx context.Context, name markName) (err error) {
+	if l.mark, err = createMark(ctx, l.store, name); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.marks = append(l.marks, l.mark.markName)
+	l.mutex.Unlock()
+	return repeatWhileOverloaded(ctx, func() error { return l.marker.checkOwnership(ctx) })
+}
+
+// followMark follows each change of the mark's state.
+func (l *sectionLoad) followMark(ctx context.Context) error {
+	for ; ; l.earlierConflictCount = 0 {
+		if l.mark.state.ConflictCount > l.earlierConflictCount {
+			return fmt.Errorf("%w: another client wrote key %.100q during the restore", ErrNotEmpty, l.mark.state.FirstConflictingKey)
+		}
+		if !l.mark.isDivided() {
+			return nil
+		}
+		if err := l.openMark(ctx, l.mark.getChildName(0)); err != nil {
+			return err
+		}
+	}
+}
+
+// loadFromNextShard lets the leader of the mark's shard load its part of the section. If that fails, the command loads all the rest.
+func (l *sectionLoad) loadFromNextShard(ctx context.Context) (isFinished bool, _ error) {
+	nodeID, slots, err := l.leaders.findLeader(ctx, l.mark.start)
+	if err == nil {
+		err = slots.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return false, err
+	}
+	defer slots.Release(1)
+	if !l.backup.readers.loadSection(ctx, nodeID, l.backup.store, l.section, l.mark.markName) {
+		return true, l.loadByCommand(ctx)
+	}
+	if l.mark, err = readMark(ctx, l.store, l.mark.markName); err != nil {
+		return false, err
+	}
+	if isFinished = !l.mark.isDivided(); isFinished {
+		l.progress.add(int(l.section.RecordCount), int(l.section.ByteCount))
+	}
+	return isFinished, l.followMark(ctx)
+}
+
+// loadByCommand may start from an outdated state of the mark, which its first load then only updates.
+func (l *sectionLoad) loadByCommand(ctx context.Context) error {
+	if err := l.commandSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.commandSlots.Release(1)
+	return l.section.readBlocks(ctx, func(content *pb.LoadRequest, byteCount int) error {
+		for {
+			records := piece.SelectNextLoad(content.Records, l.mark.start, l.mark.state.LastKey)
+			if len(records) == 0 {
+				l.progress.add(len(content.Records), byteCount)
+				return nil
+			}
+			if err := l.mark.loadRecords(ctx, records, false); err != nil {
+				return err
+			}
+			if err := l.followMark(ctx); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// reportDeletedRecords names the section's keys through handledKey that are absent, and have not expired.
+func (r *restoreRun) reportDeletedRecords(ctx context.Context, next *section, handledKey []byte) error {
+	_, err := r.visitMissingRecords(ctx, next, func(missing []client.Record) error {
+		deleted, err := r.expiry.listDeleted(ctx, slices.DeleteFunc(missing, func(record client.Record) bool {
+			return bytes.Compare([]byte(record.Key), handledKey) > 0
+		}))
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for _, record := range deleted {
+			r.missingCount++
+			notifyMissingKey(r.backup.Notify, record.Key)
+		}
+		return err
+	})
+	return err
 }

@@ -2,9 +2,10 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,38 +13,53 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
-// killedStore applies only two records of its command's first load of several records, and then cancels the command.
-type killedStore struct {
-	*fakeCluster
-	cancel context.CancelFunc
-}
-
-func (s killedStore) LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
-	if len(records) == 1 {
-		return s.fakeCluster.LoadEach(ctx, records, expectedVersions)
-	}
-	s.applyLoad(records[:2], expectedVersions)
-	s.cancel()
-	return slices.Repeat([]client.LoadResult{{Outcome: pb.Outcome_OUTCOME_UNKNOWN}}, len(records)), &client.UnknownError{}
-}
-
-func TestResumedRestoreCompletesAfterConflictsTookVersions(t *testing.T) {
-	source, target := newFakeCluster(), newFakeCluster()
-	for _, key := range "abcdef" {
-		source.putValue(string(key), strings.Repeat("x", 400<<10))
+// createBackupOfSections returns a backup of one piece with several sections, whose blocks need two loads each.
+func createBackupOfSections(t *testing.T) (*fakeCluster, *Verified) {
+	source := newFakeCluster()
+	for _, key := range "abcdefghijklmnopqrstuvwxyz" {
+		source.putValue(string(key), strings.Repeat(string(key), 700<<10))
 	}
 	directory, _ := createBackup(t, source)
 	verified, err := Verify(t.Context(), directory, new(Progress))
 	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	require.Error(t, verified.Restore(ctx, killedStore{target, cancel}, new(Progress)))
-	target.lastVersions[""] += 10_000_000
-	require.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
-	require.Equal(t, source.getValues(), target.getValues())
+	require.Len(t, verified.sections, 3)
+	return source, verified
+}
+
+func TestResumedRestoreCompletesAfterConflictsTookVersions(t *testing.T) {
+	source, verified := createBackupOfSections(t)
+	for loadCount := 3; loadCount < 20; loadCount += 4 {
+		target := newFakeCluster("b", "c", "n")
+		target.beforeLoad = failAfter(loadCount)
+		require.Error(t, verified.Restore(t.Context(), target, new(Progress)))
+		target.beforeLoad = failAfter(1000)
+		target.split("t")
+		for start := range target.lastVersions {
+			target.lastVersions[start] += 1 << 40
+		}
+		var progress Progress
+		require.NoError(t, verified.Resume(t.Context(), target, &progress))
+		require.True(t, maps.Equal(source.getValues(), target.getValues()))
+		require.EqualValues(t, len(source.records), progress.RecordCount.Load())
+		require.Empty(t, target.marks)
+	}
+}
+
+func TestRestoreWritesNoBlockThatChangedAfterVerification(t *testing.T) {
+	source, verified := createBackupOfSections(t)
+	file, err := os.OpenFile(filepath.Join(verified.store.String(), verified.Manifest.Pieces[0].File), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("?"), 12<<20)
+	require.NoError(t, errors.Join(err, file.Close()))
+	target := newFakeCluster()
+	require.ErrorIs(t, verified.Restore(t.Context(), target, new(Progress)), ErrCorrupt)
+	delete(target.records, verified.getMarkerKey())
+	for key, record := range target.records {
+		require.True(t, hasEqualContent(source.records[key], record), key)
+	}
 }
 
 func TestRestoreCoversTheRestOfTheWindowOfMissingResults(t *testing.T) {
@@ -61,4 +77,16 @@ func TestRestoreCoversTheRestOfTheWindowOfMissingResults(t *testing.T) {
 		require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))
 		require.InDelta(t, expected, target.missingResultsDuration, float64(time.Minute))
 	}
+}
+
+func TestMergedBackupIsRestoredAndResumed(t *testing.T) {
+	source, stored := createVerifiedBackup(t)
+	merged := newMergedBackup(stored.Manifest, true, func(ctx context.Context, descriptor *Piece, visit piece.BlockVisitor) error {
+		return piece.Read(ctx, stored.store, descriptor, visit)
+	})
+	target := newFakeCluster("e")
+	require.Error(t, merged.Restore(interruptAt(t, target, "d", true), target, new(Progress)))
+	require.NoError(t, merged.Resume(t.Context(), target, new(Progress)))
+	require.Equal(t, source.getValues(), target.getValues())
+	require.Len(t, target.results, 1)
 }

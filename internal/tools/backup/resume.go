@@ -26,27 +26,21 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 		return err
 	}
 	isUnfinished := run.marker.version != 0
-	if err := b.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
-		if next.results != nil {
-			return nil
-		}
-		missing, err := run.listMissingRecords(ctx, next.span, convertRecords(next.records))
-		if err != nil || isUnfinished {
+	progress.startPhase("compared", b.getByteCount())
+	if err := visitSections(ctx, b.sections, commandLoadCount, func(ctx context.Context, next *section) error {
+		defer progress.add(int(next.RecordCount), int(next.ByteCount))
+		return run.compareSection(ctx, next, isUnfinished)
+	}); err != nil || !isUnfinished {
+		progress.startPhase("restored", 0)
+		return err
+	}
+	if err := run.takeOwnership(ctx); err != nil {
+		return err
+	}
+	if run.marker.getValue().LoadID == "" {
+		if err := waitForEarlierLoads(ctx, run.marker.getLoadTimeout()); err != nil {
 			return err
 		}
-		deleted, err := run.expiry.listDeleted(ctx, missing)
-		if len(deleted) > 0 {
-			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, deleted[0].Key)
-		}
-		return err
-	}); err != nil || !isUnfinished {
-		return err
-	}
-	if err := run.marker.takeOwnership(ctx); err != nil {
-		return err
-	}
-	if err := waitForEarlierLoads(ctx, run.marker.getLoadTimeout()); err != nil {
-		return err
 	}
 	return run.finishRestore(ctx)
 }
@@ -60,6 +54,61 @@ func (b *Verified) startFirstRestore(ctx context.Context, store Store, progress 
 			"omit --resume to restore again", ErrResumeMismatch)
 	}
 	return b.Restore(ctx, store, progress)
+}
+
+// compareSection fails if the store holds another record in the section's span, or lacks one after the restore has finished.
+func (r *restoreRun) compareSection(ctx context.Context, next *section, isUnfinished bool) error {
+	if next.span == nil {
+		return nil
+	}
+	if isUnfinished {
+		if err := checkRangeEmptyExcept(ctx, r.store, string(next.span.Start), string(next.span.End), r.isOwnKey); !errors.Is(err, ErrNotEmpty) {
+			return err
+		}
+	}
+	isComplete := true
+	recordCount, err := r.visitMissingRecords(ctx, next, func(missing []client.Record) error {
+		if isComplete = isComplete && len(missing) == 0; isUnfinished {
+			return nil
+		}
+		deleted, err := r.expiry.listDeleted(ctx, missing)
+		if len(deleted) > 0 {
+			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, deleted[0].Key)
+		}
+		return err
+	})
+	if isComplete {
+		r.completeSections.Store(next, recordCount)
+	}
+	return err
+}
+
+// visitMissingRecords is listMissingRecords for a whole section, of whose records it returns the count.
+func (r *restoreRun) visitMissingRecords(ctx context.Context, next *section, visit func([]client.Record) error) (recordCount int, _ error) {
+	start := next.span.Start
+	compareUntil := func(end []byte, records []*pb.Record) error {
+		missing, err := r.listMissingRecords(ctx, keys.Range{Start: start, End: end}, convertRecords(records))
+		if start, recordCount = end, recordCount+len(records); err != nil {
+			return err
+		}
+		return visit(missing)
+	}
+	// A block's span ends at the first key of the next.
+	var previous []*pb.Record
+	err := next.readBlocks(ctx, func(content *pb.LoadRequest, _ int) (err error) {
+		if len(content.Records) == 0 {
+			return nil
+		}
+		if len(previous) > 0 {
+			err = compareUntil(content.Records[0].Key, previous)
+		}
+		previous = content.Records
+		return err
+	})
+	if err == nil {
+		err = compareUntil(next.span.End, previous)
+	}
+	return recordCount, err
 }
 
 // listMissingRecords returns those of records that the store lacks, or ErrNotEmpty if it holds another in span.

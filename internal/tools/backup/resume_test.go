@@ -114,7 +114,7 @@ func TestRestoreResumesAndKeepsRestoredRecords(t *testing.T) {
 		require.NoError(t, err)
 		target := newFakeCluster("\x10", "\xc0")
 		target.beforeLoad = failAfter(random.IntN(60))
-		require.ErrorIs(t, verified.Restore(t.Context(), target, new(Progress)), errInterrupted)
+		require.ErrorContains(t, verified.Restore(t.Context(), target, new(Progress)), errInterrupted.Error())
 
 		restored := slices.DeleteFunc(target.listRecords("", ""), func(r client.Record) bool { return r.Key == verified.getMarkerKey() })
 		target.beforeLoad = failAfter(1000)

@@ -1,14 +1,13 @@
 package backup
 
 import (
-	"cmp"
 	"context"
+	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -16,11 +15,16 @@ import (
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
-// parallelBlockCount blocks of one piece are loaded at once.
-const parallelBlockCount = 4
+const (
+	// A backup has about targetSectionCount sections. Each costs a few round trips, and is the unit of progress.
+	// Their marks depend on these constants, so a change needs another restoreMarkerVersion.
+	targetSectionCount = 256
+	minSectionBytes    = 8 << 20
+	maxSectionBytes    = 64 << 20
 
-// modificationTimeResolution covers archives and file systems that round times down.
-const modificationTimeResolution = 2 * time.Second
+	// modificationTimeResolution covers archives and file systems that round times down.
+	modificationTimeResolution = 2 * time.Second
+)
 
 // Verified is a backup whose every byte has been checked.
 type Verified struct {
@@ -28,12 +32,22 @@ type Verified struct {
 	// Notify, if set, receives a message for each key that a restore leaves absent, and for a long wait.
 	Notify func(message string)
 
-	store      objectstore.Store
-	hasResults atomic.Bool
+	store objectstore.Store
 	// finishedAt is after the manifest was written.
 	finishedAt time.Time
-	// blockStarts holds the start of every block of records, in ascending order.
-	blockStarts []string
+	// sections are in key order.
+	sections []*section
+	readers  *NodeReaders
+}
+
+// section is a part of a backup that can be read alone.
+type section struct {
+	*pb.PieceSection
+	// piece is nil unless the section's blocks are stored as they are read.
+	piece *Piece
+	// span holds all of the section's records. The spans tile the key space. A section without records may have none.
+	span       *keys.Range
+	readBlocks func(context.Context, piece.BlockVisitor) error
 }
 
 // openBackup reads only the manifest of the backup at location.
@@ -47,91 +61,116 @@ func openBackup(ctx context.Context, location string) (*Verified, error) {
 		return nil, err
 	}
 	info, err := store.Stat(ctx, manifestName)
-	return &Verified{Manifest: manifest, store: store, finishedAt: info.ModifiedAt.Add(modificationTimeResolution)}, err
+	return &Verified{Manifest: manifest, store: store, finishedAt: info.ModifiedAt.Add(modificationTimeResolution), readers: &NodeReaders{}}, err
 }
 
 // Verify reads the whole backup at location. It needs no cluster.
 func Verify(ctx context.Context, location string, progress *Progress) (*Verified, error) {
-	backup, err := openBackup(ctx, location)
+	return VerifyWithNodes(ctx, location, &NodeReaders{}, progress)
+}
+
+// VerifyWithNodes is Verify, but leaves the reading, here and in a restore, to those of readers that share location.
+func VerifyWithNodes(ctx context.Context, location string, readers *NodeReaders, progress *Progress) (*Verified, error) {
+	b, err := openBackup(ctx, location)
 	if err != nil {
 		return nil, err
 	}
-	var mutex sync.Mutex
-	if err := backup.visitBlocks(ctx, progress, func(_ context.Context, next block) error {
-		if next.results != nil {
-			backup.hasResults.Store(true)
-			return nil
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		backup.blockStarts = append(backup.blockStarts, string(next.span.Start))
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	slices.Sort(backup.blockStarts)
-	return backup, nil
-}
-
-// block is either idempotency results, or all the backup's records in span. Those fit one request of a load.
-type block struct {
-	span      keys.Range
-	records   []*pb.Record
-	results   []*pb.IdempotencyResult
-	byteCount int
-}
-
-// visitBlocks calls visit for every block, in parallel and in no order. The records' spans tile the key space.
-func (b *Verified) visitBlocks(ctx context.Context, progress *Progress, visit func(context.Context, block) error) error {
-	b.addTotalBytes(progress)
-	pieces, ctx := errgroup.WithContext(ctx)
-	pieces.SetLimit(parallelPieceCount)
-	for _, piece := range b.Manifest.Pieces {
-		pieces.Go(func() error {
-			blocks, ctx := errgroup.WithContext(ctx)
-			blocks.SetLimit(parallelBlockCount)
-			err := b.visitPiece(ctx, piece, func(next block) error {
-				blocks.Go(func() error {
-					if err := visit(ctx, next); err != nil {
-						return err
-					}
-					progress.add(len(next.records), next.byteCount)
-					return nil
-				})
-				return nil
-			})
-			return cmp.Or(blocks.Wait(), err)
+	b.readers = readers
+	progress.TotalBytes.Add(b.getByteCount())
+	sectionsByPiece, commandSlots := make([][]*section, len(b.Manifest.Pieces)), semaphore.NewWeighted(int64(getCommandReaderCount()))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(getCommandReaderCount(), verificationsPerNode*len(readers.nodeIDs)))
+	for index := range b.Manifest.Pieces {
+		group.Go(func() (err error) {
+			sectionsByPiece[index], err = b.verifyPiece(ctx, index, commandSlots, progress)
+			return err
 		})
 	}
-	return pieces.Wait()
-}
-
-func (b *Verified) addTotalBytes(progress *Progress) {
-	for _, piece := range b.Manifest.Pieces {
-		progress.TotalBytes.Add(int64(piece.ByteCount))
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
+	b.sections = slices.Concat(sectionsByPiece...)
+	return b, nil
 }
 
-func (b *Verified) readPiece(ctx context.Context, descriptor *Piece, visit func(content *pb.LoadRequest, byteCount int) error) error {
-	return piece.Read(ctx, b.store, descriptor, visit)
+func getCommandReaderCount() int { return max(parallelPieceCount, runtime.GOMAXPROCS(0)) }
+
+// verifyPiece reads the piece itself if a node fails, so only the command's own view of a file makes it corrupt.
+func (b *Verified) verifyPiece(ctx context.Context, index int, commandSlots *semaphore.Weighted, progress *Progress) ([]*section, error) {
+	descriptor := &b.Manifest.Pieces[index]
+	sectionBytes := uint64(min(max(b.getByteCount()/targetSectionCount, minSectionBytes), maxSectionBytes))
+	var verified []*pb.PieceSection
+	addSection := func(next *pb.PieceSection) error {
+		verified = append(verified, next)
+		progress.add(int(next.RecordCount), int(next.ByteCount))
+		return nil
+	}
+	if b.readers.verifyPiece(ctx, b.store, descriptor, index, sectionBytes, addSection) {
+		return b.describeSections(descriptor, verified), nil
+	}
+	for ; len(verified) > 0; verified = verified[1:] {
+		progress.add(-int(verified[0].RecordCount), -int(verified[0].ByteCount))
+	}
+	if err := commandSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer commandSlots.Release(1)
+	err := piece.Verify(ctx, b.store, descriptor, sectionBytes, addSection)
+	return b.describeSections(descriptor, verified), err
 }
 
-// ReadRecords passes the records of span to visit, in key order, and in batches that fit one request of a load.
-func (b *Verified) ReadRecords(ctx context.Context, span keys.Range, visit func([]*pb.Record) error) error {
-	for _, piece := range b.Manifest.Pieces {
-		if !piece.GetRange().Overlaps(span) {
-			continue
+func (b *Verified) describeSections(descriptor *Piece, verified []*pb.PieceSection) (sections []*section) {
+	lastSpan := new(descriptor.GetRange())
+	for index, stored := range verified {
+		next := &section{PieceSection: stored, piece: descriptor, readBlocks: func(ctx context.Context, visit piece.BlockVisitor) error {
+			return piece.ReadSection(ctx, b.store, descriptor.File, stored, visit)
+		}}
+		if index == 0 {
+			next.span = lastSpan
+		} else if stored.RecordCount > 0 {
+			next.span = &keys.Range{Start: stored.FirstKey, End: descriptor.End}
+			lastSpan.End, lastSpan = stored.FirstKey, next.span
 		}
-		if err := b.visitPiece(ctx, piece, func(next block) error {
-			if records := slices.DeleteFunc(next.records, func(record *pb.Record) bool { return !span.Contains(record.Key) }); len(records) > 0 {
-				return visit(records)
+		sections = append(sections, next)
+	}
+	return sections
+}
+
+// newMergedBackup returns a backup whose pieces readPiece computes, with the records in key order. Only the command reads it.
+func newMergedBackup(manifest *Manifest, hasResults bool, readPiece func(context.Context, *Piece, piece.BlockVisitor) error) *Verified {
+	b := &Verified{Manifest: manifest, readers: &NodeReaders{}}
+	for _, descriptor := range manifest.Pieces {
+		described := &pb.PieceSection{
+			ByteCount: uint64(descriptor.ByteCount), FirstKey: []byte(max(string(descriptor.Start), lowestKey)), HasIdempotencyResults: hasResults,
+		}
+		b.sections = append(b.sections, &section{
+			PieceSection: described, span: new(descriptor.GetRange()),
+			readBlocks: func(ctx context.Context, visit piece.BlockVisitor) error { return readPiece(ctx, &descriptor, visit) },
+		})
+	}
+	return b
+}
+
+// visitSections calls visit for each of sections, in their order, with up to parallelCount calls at once.
+func visitSections(ctx context.Context, sections []*section, parallelCount int, visit func(context.Context, *section) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCount)
+	for _, next := range sections {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
 			}
-			return nil
-		}); err != nil {
-			return err
-		}
+			return visit(ctx, next)
+		})
 	}
-	return nil
+	return group.Wait()
+}
+
+func (b *Verified) getByteCount() (byteCount int64) {
+	for _, piece := range b.Manifest.Pieces {
+		byteCount += int64(piece.ByteCount)
+	}
+	return byteCount
 }
 
 // GetLastVersion returns at least every version that a key of the backup has had.
@@ -140,58 +179,4 @@ func (b *Verified) GetLastVersion() (lastVersion uint64) {
 		lastVersion = max(lastVersion, uint64(piece.LastVersion))
 	}
 	return lastVersion
-}
-
-// visitPiece calls visit for every block of piece, with the records in key order.
-func (b *Verified) visitPiece(ctx context.Context, piece Piece, visit func(block) error) error {
-	// A block's span ends at the first key of the next.
-	last := block{span: piece.GetRange()}
-	if err := b.readPiece(ctx, &piece, func(content *pb.LoadRequest, byteCount int) error {
-		if len(content.IdempotencyResults) > 0 {
-			if err := visit(block{results: content.IdempotencyResults}); err != nil {
-				return err
-			}
-		}
-		records := content.Records
-		if len(last.records) > 0 && len(records) > 0 {
-			last.span.End = records[0].Key
-			if err := visitRequestBlocks(last, visit); err != nil {
-				return err
-			}
-			last = block{span: keys.Range{Start: records[0].Key, End: piece.End}}
-		}
-		last.records, last.byteCount = append(last.records, records...), last.byteCount+byteCount
-		return ctx.Err()
-	}); err != nil {
-		return err
-	}
-	return visitRequestBlocks(last, visit)
-}
-
-// visitRequestBlocks cuts the records of a piece's block into blocks that the client sends as one request each.
-func visitRequestBlocks(rest block, visit func(block) error) error {
-	const maxRequestBytes, maxRecordOverheadBytes = 1 << 20, 32
-	for {
-		count := countWithinLimit(rest.records, maxRequestBytes, func(record *pb.Record) int {
-			return len(record.Key) + len(record.Value) + maxRecordOverheadBytes
-		})
-		if count == len(rest.records) {
-			return visit(rest)
-		}
-		end := rest.records[count].Key
-		if err := visit(block{span: keys.Range{Start: rest.span.Start, End: end}, records: rest.records[:count]}); err != nil {
-			return err
-		}
-		rest.span.Start, rest.records = end, rest.records[count:]
-	}
-}
-
-// countWithinLimit returns the length of the longest prefix of values within maxByteCount, which includes at least the first value.
-func countWithinLimit[T any](values []T, maxByteCount int, getByteCount func(T) int) int {
-	for index, value := range values {
-		if maxByteCount -= getByteCount(value); maxByteCount < 0 {
-			return max(index, 1)
-		}
-	}
-	return len(values)
 }

@@ -107,8 +107,9 @@ number of nodes and shards. It never replaces a record, or recreates a deleted o
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
 		var verified *backup.Verified
+		readers := &backup.NodeReaders{}
 		verify := func(progress *backup.Progress) (err error) {
-			if verified, err = backup.Verify(ctx, arguments[0], progress); err != nil {
+			if verified, err = backup.VerifyWithNodes(ctx, arguments[0], readers, progress); err != nil {
 				return err
 			}
 			if !verified.Manifest.IsConsistent {
@@ -129,6 +130,12 @@ number of nodes and shards. It never replaces a record, or recreates a deleted o
 			if err := backup.CheckEmpty(ctx, store); err != nil && !*resume {
 				return classifyTransferError(err)
 			}
+			admin, err := options.dialAdmin()
+			if err != nil {
+				return err
+			}
+			defer admin.Close()
+			readers = backup.NewNodeReaders(ctx, admin, newProgressPrinter(command).printNotice)
 			if _, err := runTransfer(command, "verified", verify); err != nil {
 				return err
 			}
