@@ -24,6 +24,9 @@ type sortItem struct {
 
 // sortKeys orders distinct keys in place, with a most-significant-digit radix sort.
 func (t *Table) sortKeys(keys []position) {
+	if t.mergeAscendingRuns(keys) {
+		return
+	}
 	items := make([]sortItem, 2*len(keys))
 	items, scratch := items[:len(keys)], items[len(keys):]
 	for index, p := range keys {
