@@ -57,7 +57,7 @@ func (d *dispatcher) addConnection(node *nodeselect.Node, socket *greetedSocket)
 		}
 		socket.Close()
 	})
-	added := &connection{sender: sender{socket: socket.Conn, close: cancel}}
+	added := &connection{sender: sender{socket: socket.Conn, close: cancel, hybridTime: hybridTimeCarrier{highest: &d.hybridTime}}}
 	err := d.dialer.pin.Admit(socket.Reached)
 	if err == nil {
 		err = d.startReceiving(added)

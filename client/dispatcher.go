@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -26,6 +27,7 @@ type dispatcher struct {
 	idHigh, idLow uint64
 	timer         wakeTimer
 	inbox         inbox
+	hybridTime    atomic.Int64
 
 	// mutex guards the rest, and every call and connection. It covers decisions
 	// only, and is released with unlock, which then runs their effects.

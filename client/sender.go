@@ -53,8 +53,9 @@ func (b *encodedBatch) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 // sender encodes, batches and writes one connection's requests. It has no access to its
 // dispatcher, whose mutex no caller may hold. It has a goroutine only while it writes.
 type sender struct {
-	socket *rpc.Conn
-	close  context.CancelFunc
+	socket     *rpc.Conn
+	close      context.CancelFunc
+	hybridTime hybridTimeCarrier
 
 	// The client reads these without mutex. isWriting says that the sending goroutine
 	// has begun to run, so that whatever is still queued waits for the socket.
@@ -89,6 +90,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 		request.RemainingMs = admission.ToRemainingMs(deadline - s.batchStart)
 	}
 	batch, size := s.queue[len(s.queue)-1], request.SizeVT()
+	batch.data = s.hybridTime.appendIfNewer(batch.data)
 	data := protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchRequestsField, protowire.BytesType), uint64(size))
 	batch.data = slices.Grow(data, size)[:len(data)+size]
 	_, _ = request.MarshalToSizedBufferVT(batch.data) // Fills the last size bytes; these messages cannot fail to encode.
@@ -137,6 +139,7 @@ func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mus
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
+	s.hybridTime.observeResponse(batch.HybridTimeMicros)
 	if s.unansweredCount -= len(batch.Responses); s.unansweredCount == 0 {
 		s.writtenBytes = 0
 	}

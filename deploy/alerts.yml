@@ -106,6 +106,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left. A full disk refuses writes and aborts splits."
+      - alert: SplitkvArchiveLag
+        expr: splitkv_archive_lag_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks the last {{ $value | humanizeDuration }} of a shard that {{ $labels.instance }} leads. `splitkv archive status` says why."
       - alert: SplitkvLogLinesDropped
         expr: increase(splitkv_dropped_log_lines_total[10m]) > 0
         labels: {severity: warning}

@@ -29,6 +29,7 @@ import (
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
@@ -135,7 +136,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 	fs := diskio.NewScheduler(diskio.ReclaimGradually(diskio.WaitForDescriptors(vfs.Default)), config.DiskBytesPerSecond)
 	prober := &bootstrap.Prober{Dial: d.dial}
 	return node.Options{
-		AwaitsDialBack: true,
+		AwaitsDialBack: true, OpenObjectStore: objectstore.Open,
 
 		FS: fs, SetDiskUrgency: fs.SetUrgency, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
 		Network: d.transport, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,

@@ -123,16 +123,21 @@ func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	}
 }
 
-// releaseRetainedLog is Replica.ReleaseLog for the entries that a tombstone keeps for watches.
+// releaseRetainedLog is Replica.ReleaseLog for the entries that a tombstone keeps for watches and for the archive.
 func (t *logTruncator) releaseRetainedLog(shard ids.ShardID, request retention.Request) {
 	shared := t.node.shared
 	now, log := shared.Peers.ClusterTime(), shared.Log.Group(shard)
+	archivedIndex := uint64(t.node.archiver.GetArchivedIndex(shard, shared.Catalog.Get(shard).GetRetainedLog().GetArchive()))
 	shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 		retained := batch.Get(shard).RetainedLog
 		first, _ := log.FirstIndex()
-		switch through := max(retained.GetSinceIndex(), uint64(request.ForcedThrough)); {
+		unneeded := archivedIndex
+		if now <= ids.Timestamp(retained.GetExpiresAtMicros()) {
+			unneeded = min(unneeded, retained.GetSinceIndex())
+		}
+		switch through := max(unneeded, uint64(request.ForcedThrough)); {
 		case retained == nil: // A new replica has replaced the tombstone.
-		case request.IsDiskLow || now > ids.Timestamp(retained.ExpiresAtMicros) || through >= retained.ThroughIndex:
+		case request.IsDiskLow || through >= retained.ThroughIndex:
 			batch.Edit(shard, func(record *statepb.Catalog) { record.RetainedLog = nil })
 			batch.Write(raftlog.Write{Shard: shard, Clear: true})
 		case through >= first:

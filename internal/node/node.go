@@ -25,10 +25,12 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/node/archiver"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -68,6 +70,8 @@ type Options struct {
 	// IsMachineRestored, if set, reports whether the machine has resumed from a snapshot since the process started.
 	// Each message and each batch of requests calls it. The next process's detector must then confirm no disk.
 	IsMachineRestored func() bool
+	// OpenObjectStore returns the store of an archive, whose methods may block.
+	OpenObjectStore func(location string) (objectstore.Store, error)
 	// JoinAddresses, if any, need ProbeJoinAddress. That reports whether an address has
 	// answered, and which member of the cluster it is, if any. It must not block.
 	JoinAddresses    []string
@@ -126,6 +130,7 @@ type Node struct {
 	resources     resourceMonitor
 	verifications verifications
 	captures      captureService
+	archiver      *archiver.Archiver
 }
 
 // Open locks the data directory, creating it if needed, and reads the log.
@@ -227,6 +232,9 @@ func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
 	if message.Ping == nil {
 		message.CarriedPing = n.shared.Peers.TakeCarriedPing(to)
 	}
+	if message.Forward != nil || message.ForwardReply != nil {
+		message.HybridTimeMicros = int64(n.GetHybridTime())
+	}
 	if message.Replica != nil {
 		message.EchoMicros = n.shared.Health.GetEchoMicros(to, n.shared.Runtime.Elapsed())
 	}
@@ -242,6 +250,7 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 			continue
 		}
 		n.adoptMemberEpochs(message.MemberEpochs)
+		n.shared.Peers.ObserveHybridTime(ids.Timestamp(message.HybridTimeMicros))
 		if message.CarriedPing != nil {
 			n.shared.Peers.ReceiveCarried(from, message.CarriedPing)
 		}
@@ -374,6 +383,7 @@ func (n *Node) Close(done func(error)) {
 	}
 	n.isStopped.Store(true)
 	n.savePeerPositions(1)
+	n.archiver.Close()
 	n.directory.Close()
 	n.gateway.Close()
 	n.captures.archive.Close(func() { n.shared.Snapshots.Close(func() { n.replicas.close(closeStorage) }) })

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/node/archiver"
 	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 const (
 	idleTickInterval   = 2 * replica.TickInterval
-	diskCheckInterval  = 250 * time.Millisecond
+	diskCheckInterval  = archiver.TickInterval
 	staleCheckInterval = time.Second
 )
 
@@ -24,6 +25,7 @@ func (n *Node) startPeriodicTasks() {
 		truncator.releaseLog()
 		n.scheduleBackgroundIO()
 		n.captures.archive.RemoveExpired()
+		n.archiver.Tick()
 		n.replicas.expireParked()
 	})
 	n.repeatTask(signals.SampleInterval, n.sampleResources)

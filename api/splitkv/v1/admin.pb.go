@@ -609,7 +609,8 @@ type GetClusterResponse struct {
 	// Why cluster_version is below the highest that the system shard's leader can run.
 	UpgradeBlockedReason string `protobuf:"bytes,13,opt,name=upgrade_blocked_reason,json=upgradeBlockedReason,proto3" json:"upgrade_blocked_reason,omitempty"`
 	// With check_shards: the highest age_seconds of a shard's status.
-	ShardStatusAgeSeconds float32 `protobuf:"fixed32,14,opt,name=shard_status_age_seconds,json=shardStatusAgeSeconds,proto3" json:"shard_status_age_seconds,omitempty"`
+	ShardStatusAgeSeconds float32        `protobuf:"fixed32,14,opt,name=shard_status_age_seconds,json=shardStatusAgeSeconds,proto3" json:"shard_status_age_seconds,omitempty"`
+	Archive               *ArchiveConfig `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -714,6 +715,13 @@ func (x *GetClusterResponse) GetShardStatusAgeSeconds() float32 {
 	return 0
 }
 
+func (x *GetClusterResponse) GetArchive() *ArchiveConfig {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 type GetNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return this split's or checksum's result on the node.
@@ -792,8 +800,10 @@ type GetNodeResponse struct {
 	// The TCP segments that all processes of the node's network namespace have sent. Linux only.
 	HostSentSegmentCount uint64            `protobuf:"varint,130,opt,name=host_sent_segment_count,json=hostSentSegmentCount,proto3" json:"host_sent_segment_count,omitempty"`
 	TableIndex           *TableIndexStatus `protobuf:"bytes,120,opt,name=table_index,json=tableIndex,proto3" json:"table_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Unset unless an archive runs.
+	Archive       *NodeArchiveStatus `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -934,6 +944,13 @@ func (x *GetNodeResponse) GetHostSentSegmentCount() uint64 {
 func (x *GetNodeResponse) GetTableIndex() *TableIndexStatus {
 	if x != nil {
 		return x.TableIndex
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetArchive() *NodeArchiveStatus {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -2636,7 +2653,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\"6\n" +
 	"\x11GetClusterRequest\x12!\n" +
-	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xf4\x03\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xaa\x04\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -2650,10 +2667,11 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x124\n" +
 	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\x127\n" +
-	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"R\n" +
+	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\x124\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xc8\x05\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x82\x06\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -2674,7 +2692,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\acut_off\x18\x14 \x01(\bR\x06cutOff\x126\n" +
 	"\x17host_sent_segment_count\x18\x82\x01 \x01(\x04R\x14hostSentSegmentCount\x12=\n" +
 	"\vtable_index\x18x \x01(\v2\x1c.splitkv.v1.TableIndexStatusR\n" +
-	"tableIndex\"}\n" +
+	"tableIndex\x128\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x1d.splitkv.v1.NodeArchiveStatusR\aarchive\"}\n" +
 	"\x10TableIndexStatus\x12\x1f\n" +
 	"\vlimit_bytes\x18\x01 \x01(\x04R\n" +
 	"limitBytes\x12%\n" +
@@ -2779,7 +2798,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file2\xd6\x0e\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xa3\x0f\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2787,6 +2806,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\aGetNode\x12\x1a.splitkv.v1.GetNodeRequest\x1a\x1b.splitkv.v1.GetNodeResponse\x12Q\n" +
 	"\fSetNodeState\x12\x1f.splitkv.v1.SetNodeStateRequest\x1a .splitkv.v1.SetNodeStateResponse\x12T\n" +
 	"\rSetAutomation\x12 .splitkv.v1.SetAutomationRequest\x1a!.splitkv.v1.SetAutomationResponse\x12K\n" +
+	"\n" +
+	"SetArchive\x12\x1d.splitkv.v1.SetArchiveRequest\x1a\x1e.splitkv.v1.SetArchiveResponse\x12K\n" +
 	"\n" +
 	"ListShards\x12\x1d.splitkv.v1.ListShardsRequest\x1a\x1e.splitkv.v1.ListShardsResponse\x12K\n" +
 	"\n" +
@@ -2870,23 +2891,27 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*WritePieceRequest)(nil),      // 39: splitkv.v1.WritePieceRequest
 	(Resource)(0),                  // 40: splitkv.v1.Resource
 	(*ShardStatus)(nil),            // 41: splitkv.v1.ShardStatus
-	(*Verification)(nil),           // 42: splitkv.v1.Verification
-	(*Split)(nil),                  // 43: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 44: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 45: splitkv.v1.Shard
-	(*Record)(nil),                 // 46: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 47: splitkv.v1.IdempotencyResult
-	(*BackupTarget)(nil),           // 48: splitkv.v1.BackupTarget
-	(*SplitShardRequest)(nil),      // 49: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 50: splitkv.v1.SetCopyRateRequest
-	(*VerifyPieceRequest)(nil),     // 51: splitkv.v1.VerifyPieceRequest
-	(*LoadSectionRequest)(nil),     // 52: splitkv.v1.LoadSectionRequest
-	(*ProbeTargetRequest)(nil),     // 53: splitkv.v1.ProbeTargetRequest
-	(*SplitShardResponse)(nil),     // 54: splitkv.v1.SplitShardResponse
-	(*WritePieceResponse)(nil),     // 55: splitkv.v1.WritePieceResponse
-	(*VerifyPieceResponse)(nil),    // 56: splitkv.v1.VerifyPieceResponse
-	(*LoadSectionResponse)(nil),    // 57: splitkv.v1.LoadSectionResponse
-	(*ProbeTargetResponse)(nil),    // 58: splitkv.v1.ProbeTargetResponse
+	(*ArchiveConfig)(nil),          // 42: splitkv.v1.ArchiveConfig
+	(*Verification)(nil),           // 43: splitkv.v1.Verification
+	(*NodeArchiveStatus)(nil),      // 44: splitkv.v1.NodeArchiveStatus
+	(*Split)(nil),                  // 45: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 46: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 47: splitkv.v1.Shard
+	(*Record)(nil),                 // 48: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 49: splitkv.v1.IdempotencyResult
+	(*BackupTarget)(nil),           // 50: splitkv.v1.BackupTarget
+	(*SetArchiveRequest)(nil),      // 51: splitkv.v1.SetArchiveRequest
+	(*SplitShardRequest)(nil),      // 52: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 53: splitkv.v1.SetCopyRateRequest
+	(*VerifyPieceRequest)(nil),     // 54: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),     // 55: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),     // 56: splitkv.v1.ProbeTargetRequest
+	(*SetArchiveResponse)(nil),     // 57: splitkv.v1.SetArchiveResponse
+	(*SplitShardResponse)(nil),     // 58: splitkv.v1.SplitShardResponse
+	(*WritePieceResponse)(nil),     // 59: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),    // 60: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),    // 61: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),    // 62: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -2896,80 +2921,84 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
 	41, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
-	1,  // 7: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
-	2,  // 8: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	41, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	42, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	10, // 11: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
-	0,  // 12: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
-	3,  // 13: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	41, // 14: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	43, // 15: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	44, // 16: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	42, // 17: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	43, // 18: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	22, // 19: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
-	42, // 20: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	41, // 21: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	45, // 22: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
-	45, // 23: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	46, // 24: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	47, // 25: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	37, // 26: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
-	48, // 27: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
-	4,  // 28: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 29: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 30: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	11, // 31: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	13, // 32: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	15, // 33: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	49, // 34: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	17, // 35: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	19, // 36: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	23, // 37: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	21, // 38: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	50, // 39: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	25, // 40: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	26, // 41: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	27, // 42: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	29, // 43: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	31, // 44: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	37, // 45: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	39, // 46: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	51, // 47: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
-	52, // 48: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
-	53, // 49: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	33, // 50: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	35, // 51: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 52: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 53: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 54: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	12, // 55: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	14, // 56: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	16, // 57: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	54, // 58: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	18, // 59: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	20, // 60: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	24, // 61: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	18, // 62: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	18, // 63: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	41, // 64: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	41, // 65: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	28, // 66: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	30, // 67: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	32, // 68: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	38, // 69: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	55, // 70: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	56, // 71: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
-	57, // 72: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
-	58, // 73: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	34, // 74: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	36, // 75: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	52, // [52:76] is the sub-list for method output_type
-	28, // [28:52] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	42, // 7: splitkv.v1.GetClusterResponse.archive:type_name -> splitkv.v1.ArchiveConfig
+	1,  // 8: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
+	2,  // 9: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
+	41, // 10: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	43, // 11: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	10, // 12: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
+	44, // 13: splitkv.v1.GetNodeResponse.archive:type_name -> splitkv.v1.NodeArchiveStatus
+	0,  // 14: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
+	3,  // 15: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
+	41, // 16: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	45, // 17: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	46, // 18: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	43, // 19: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	45, // 20: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	22, // 21: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
+	43, // 22: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	41, // 23: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	47, // 24: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
+	47, // 25: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	48, // 26: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	49, // 27: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	37, // 28: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
+	50, // 29: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
+	4,  // 30: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 31: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 32: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	11, // 33: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	13, // 34: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	51, // 35: splitkv.v1.Admin.SetArchive:input_type -> splitkv.v1.SetArchiveRequest
+	15, // 36: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	52, // 37: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	17, // 38: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	19, // 39: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	23, // 40: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	21, // 41: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	53, // 42: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	25, // 43: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	26, // 44: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	27, // 45: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	29, // 46: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	31, // 47: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	37, // 48: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	39, // 49: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	54, // 50: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	55, // 51: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	56, // 52: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	33, // 53: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	35, // 54: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 55: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 56: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 57: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	12, // 58: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	14, // 59: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	57, // 60: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
+	16, // 61: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	58, // 62: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	18, // 63: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	20, // 64: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	24, // 65: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	18, // 66: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	18, // 67: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	41, // 68: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	41, // 69: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	28, // 70: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	30, // 71: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	32, // 72: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	38, // 73: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	59, // 74: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	60, // 75: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	61, // 76: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	62, // 77: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	34, // 78: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	36, // 79: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	55, // [55:80] is the sub-list for method output_type
+	30, // [30:55] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }

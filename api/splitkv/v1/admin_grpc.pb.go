@@ -24,6 +24,7 @@ const (
 	Admin_GetNode_FullMethodName        = "/splitkv.v1.Admin/GetNode"
 	Admin_SetNodeState_FullMethodName   = "/splitkv.v1.Admin/SetNodeState"
 	Admin_SetAutomation_FullMethodName  = "/splitkv.v1.Admin/SetAutomation"
+	Admin_SetArchive_FullMethodName     = "/splitkv.v1.Admin/SetArchive"
 	Admin_ListShards_FullMethodName     = "/splitkv.v1.Admin/ListShards"
 	Admin_SplitShard_FullMethodName     = "/splitkv.v1.Admin/SplitShard"
 	Admin_GetSplit_FullMethodName       = "/splitkv.v1.Admin/GetSplit"
@@ -57,6 +58,8 @@ type AdminClient interface {
 	GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*GetNodeResponse, error)
 	SetNodeState(ctx context.Context, in *SetNodeStateRequest, opts ...grpc.CallOption) (*SetNodeStateResponse, error)
 	SetAutomation(ctx context.Context, in *SetAutomationRequest, opts ...grpc.CallOption) (*SetAutomationResponse, error)
+	// SetArchive starts, changes or stops the continuous backup. Nodes write only to a location that holds this cluster's archive.json.
+	SetArchive(ctx context.Context, in *SetArchiveRequest, opts ...grpc.CallOption) (*SetArchiveResponse, error)
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 	// SplitShard returns once the split has begun.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
@@ -144,6 +147,16 @@ func (c *adminClient) SetAutomation(ctx context.Context, in *SetAutomationReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetAutomationResponse)
 	err := c.cc.Invoke(ctx, Admin_SetAutomation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetArchive(ctx context.Context, in *SetArchiveRequest, opts ...grpc.CallOption) (*SetArchiveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetArchiveResponse)
+	err := c.cc.Invoke(ctx, Admin_SetArchive_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -379,6 +392,8 @@ type AdminServer interface {
 	GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*SetNodeStateResponse, error)
 	SetAutomation(context.Context, *SetAutomationRequest) (*SetAutomationResponse, error)
+	// SetArchive starts, changes or stops the continuous backup. Nodes write only to a location that holds this cluster's archive.json.
+	SetArchive(context.Context, *SetArchiveRequest) (*SetArchiveResponse, error)
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	// SplitShard returns once the split has begun.
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
@@ -436,6 +451,9 @@ func (UnimplementedAdminServer) SetNodeState(context.Context, *SetNodeStateReque
 }
 func (UnimplementedAdminServer) SetAutomation(context.Context, *SetAutomationRequest) (*SetAutomationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAutomation not implemented")
+}
+func (UnimplementedAdminServer) SetArchive(context.Context, *SetArchiveRequest) (*SetArchiveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetArchive not implemented")
 }
 func (UnimplementedAdminServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
@@ -601,6 +619,24 @@ func _Admin_SetAutomation_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SetAutomation(ctx, req.(*SetAutomationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetArchive(ctx, req.(*SetArchiveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -952,6 +988,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetAutomation",
 			Handler:    _Admin_SetAutomation_Handler,
+		},
+		{
+			MethodName: "SetArchive",
+			Handler:    _Admin_SetArchive_Handler,
 		},
 		{
 			MethodName: "ListShards",

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	codes "google.golang.org/grpc/codes"
+	status "google.golang.org/grpc/status"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
@@ -14,6 +18,11 @@ const CaptureRetention = time.Hour
 
 // BackupTokenFile holds the token of a BackupTarget.
 const BackupTokenFile = "splitkv-backup.token"
+
+// CompareIdempotencyResults orders results by partition, and then by key.
+func CompareIdempotencyResults(a, b *IdempotencyResult) int {
+	return cmp.Or(bytes.Compare(a.Partition, b.Partition), bytes.Compare(a.IdempotencyKey, b.IdempotencyKey))
+}
 
 // ValidateIdempotencyResults checks the sizes and the order of results.
 func ValidateIdempotencyResults(results []*IdempotencyResult) error {
@@ -26,13 +35,51 @@ func ValidateIdempotencyResults(results []*IdempotencyResult) error {
 		if !keys.IsPartitionBoundary(result.Partition) || len(key) == 0 || len(key) > MaxIdempotencyKeyBytes || result.ExpiresAtMicros <= 0 {
 			return fmt.Errorf("idempotency result %.100q needs a partition, a key of 1 to %d bytes and an expiry", key, MaxIdempotencyKeyBytes)
 		}
-		if index > 0 {
-			previous := results[index-1]
-			if cmp.Or(bytes.Compare(previous.Partition, result.Partition), bytes.Compare(previous.IdempotencyKey, key)) >= 0 {
-				return fmt.Errorf("idempotency results must ascend by partition and key, but %q does not", key)
-			}
+		if index > 0 && CompareIdempotencyResults(results[index-1], result) >= 0 {
+			return fmt.Errorf("idempotency results must ascend by partition and key, but %q does not", key)
 		}
 		size += len(result.Partition) + len(key) + len(result.Result)
 	}
 	return validateSize(size)
+}
+
+// IsRunning accepts a nil config.
+func (c *ArchiveConfig) IsRunning() bool { return c.GetLocation() != "" }
+
+// CheckChange returns, as a gRPC status, why c cannot replace current in a cluster at version.
+func (c *ArchiveConfig) CheckChange(current *ArchiveConfig, version ids.ClusterVersion) error {
+	switch {
+	case !version.Allows(ids.FeatureArchive):
+		return status.Errorf(codes.FailedPrecondition, "an archive needs cluster version %d, and the cluster is at version %d", ids.FeatureArchive, version)
+	case c.IsRunning() && min(c.RetentionSeconds, c.BaseIntervalSeconds) == 0:
+		return status.Error(codes.InvalidArgument, "an archive's retention and base interval must be positive")
+	case c.IsRunning() && current.IsRunning() && c.Location != current.Location:
+		return status.Errorf(codes.FailedPrecondition, "an archive is running in %s; stop it first", current.Location)
+	}
+	return nil
+}
+
+// HasBase accepts a nil position.
+func (p *ArchivePosition) HasBase() bool { return p.GetBaseIndex() > 0 && p.BaseIndex >= p.SinceIndex }
+
+// GetCompleteIndex returns the index through which the archive needs no entry of shard, which has the position.
+func (p *ArchivePosition) GetCompleteIndex(shard ids.ShardID) ids.Index {
+	index := p.Index
+	for _, span := range p.MissingSpans {
+		if span.ShardId == uint64(shard) {
+			index = min(index, span.AfterIndex)
+		}
+	}
+	return ids.Index(index)
+}
+
+// SkipThrough returns a position at index or later, from which shard's entries up to there are missing. It accepts a nil position.
+func (p *ArchivePosition) SkipThrough(shard ids.ShardID, index ids.Index) *ArchivePosition {
+	if p == nil || p.Index >= uint64(index) {
+		return p
+	}
+	next := p.CloneVT()
+	next.Index = uint64(index)
+	next.MissingSpans = append(next.MissingSpans, &ArchivePosition_Span{ShardId: uint64(shard), AfterIndex: p.Index, ThroughIndex: next.Index})
+	return next
 }

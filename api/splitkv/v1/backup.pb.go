@@ -236,6 +236,469 @@ func (x *WritePieceResponse) GetManifestEntry() []byte {
 	return nil
 }
 
+// ArchiveConfig is the cluster's setting for continuous backup.
+type ArchiveConfig struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each start and stop. Unset in a request.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in BackupTarget. Empty while no archive runs.
+	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	// How far back a restore can reach.
+	RetentionSeconds uint32 `protobuf:"varint,3,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	// The age at which a shard's base is replaced.
+	BaseIntervalSeconds uint32 `protobuf:"varint,4,opt,name=base_interval_seconds,json=baseIntervalSeconds,proto3" json:"base_interval_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ArchiveConfig) Reset() {
+	*x = ArchiveConfig{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveConfig) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveConfig) ProtoMessage() {}
+
+func (x *ArchiveConfig) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveConfig.ProtoReflect.Descriptor instead.
+func (*ArchiveConfig) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ArchiveConfig) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArchiveConfig) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *ArchiveConfig) GetRetentionSeconds() uint32 {
+	if x != nil {
+		return x.RetentionSeconds
+	}
+	return 0
+}
+
+func (x *ArchiveConfig) GetBaseIntervalSeconds() uint32 {
+	if x != nil {
+		return x.BaseIntervalSeconds
+	}
+	return 0
+}
+
+type SetArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Archive       *ArchiveConfig         `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveRequest) Reset() {
+	*x = SetArchiveRequest{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveRequest) ProtoMessage() {}
+
+func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
+func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetArchiveRequest) GetArchive() *ArchiveConfig {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type SetArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveResponse) Reset() {
+	*x = SetArchiveResponse{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveResponse) ProtoMessage() {}
+
+func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
+func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+// ArchivePosition is the part of a shard's replicated state that says how much of it the archive has.
+type ArchivePosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A command without one removes the position.
+	ArchiveId uint64 `protobuf:"varint,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// The archive has the lineage's entries (since_index, index], except missing_spans.
+	SinceIndex uint64 `protobuf:"varint,2,opt,name=since_index,json=sinceIndex,proto3" json:"since_index,omitempty"`
+	Index      uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Entries that the leader's log lacks, and that other replicas, or those of an ancestor, should upload.
+	MissingSpans []*ArchivePosition_Span `protobuf:"bytes,4,rep,name=missing_spans,json=missingSpans,proto3" json:"missing_spans,omitempty"`
+	// The lineage's latest base. It is usable if base_index is at least since_index.
+	BaseIndex      uint64 `protobuf:"varint,5,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseTimeMicros int64  `protobuf:"varint,6,opt,name=base_time_micros,json=baseTimeMicros,proto3" json:"base_time_micros,omitempty"`
+	// The shard's keys can be restored to the moment before this time. Zero until the first base is usable.
+	RestorableTimeMicros int64 `protobuf:"varint,7,opt,name=restorable_time_micros,json=restorableTimeMicros,proto3" json:"restorable_time_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ArchivePosition) Reset() {
+	*x = ArchivePosition{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePosition) ProtoMessage() {}
+
+func (x *ArchivePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePosition.ProtoReflect.Descriptor instead.
+func (*ArchivePosition) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchivePosition) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
+func (x *ArchivePosition) GetSinceIndex() uint64 {
+	if x != nil {
+		return x.SinceIndex
+	}
+	return 0
+}
+
+func (x *ArchivePosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchivePosition) GetMissingSpans() []*ArchivePosition_Span {
+	if x != nil {
+		return x.MissingSpans
+	}
+	return nil
+}
+
+func (x *ArchivePosition) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *ArchivePosition) GetBaseTimeMicros() int64 {
+	if x != nil {
+		return x.BaseTimeMicros
+	}
+	return 0
+}
+
+func (x *ArchivePosition) GetRestorableTimeMicros() int64 {
+	if x != nil {
+		return x.RestorableTimeMicros
+	}
+	return 0
+}
+
+// NodeArchiveStatus is a node's part in the archive.
+type NodeArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ArchiveConfig.id that the node knows.
+	ArchiveId uint64 `protobuf:"varint,1,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// The shards that the node leads.
+	Shards []*NodeArchiveStatus_Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The age of their oldest restorable time, or of the archive if one has none.
+	LagSeconds float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// The latest failure of the last few seconds.
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// Since the process or the archive started.
+	UploadedBytes uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeArchiveStatus) Reset() {
+	*x = NodeArchiveStatus{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeArchiveStatus) ProtoMessage() {}
+
+func (x *NodeArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeArchiveStatus.ProtoReflect.Descriptor instead.
+func (*NodeArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeArchiveStatus) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
+func (x *NodeArchiveStatus) GetShards() []*NodeArchiveStatus_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *NodeArchiveStatus) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *NodeArchiveStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *NodeArchiveStatus) GetUploadedBytes() uint64 {
+	if x != nil {
+		return x.UploadedBytes
+	}
+	return 0
+}
+
+// Span is the entries (after_index, through_index] of a shard's log.
+type ArchivePosition_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	ThroughIndex  uint64                 `protobuf:"varint,3,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePosition_Span) Reset() {
+	*x = ArchivePosition_Span{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePosition_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePosition_Span) ProtoMessage() {}
+
+func (x *ArchivePosition_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePosition_Span.ProtoReflect.Descriptor instead.
+func (*ArchivePosition_Span) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *ArchivePosition_Span) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ArchivePosition_Span) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ArchivePosition_Span) GetThroughIndex() uint64 {
+	if x != nil {
+		return x.ThroughIndex
+	}
+	return 0
+}
+
+type NodeArchiveStatus_Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Unset until the leader has begun.
+	Position      *ArchivePosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeArchiveStatus_Shard) Reset() {
+	*x = NodeArchiveStatus_Shard{}
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeArchiveStatus_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeArchiveStatus_Shard) ProtoMessage() {}
+
+func (x *NodeArchiveStatus_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeArchiveStatus_Shard.ProtoReflect.Descriptor instead.
+func (*NodeArchiveStatus_Shard) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_backup_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *NodeArchiveStatus_Shard) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NodeArchiveStatus_Shard) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *NodeArchiveStatus_Shard) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *NodeArchiveStatus_Shard) GetPosition() *ArchivePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_api_splitkv_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_backup_proto_rawDesc = "" +
@@ -254,7 +717,44 @@ const file_api_splitkv_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x19\n" +
 	"\bshard_id\x18\x03 \x01(\x04R\ashardId\x12%\n" +
-	"\x0emanifest_entry\x18\x04 \x01(\fR\rmanifestEntryB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"\x0emanifest_entry\x18\x04 \x01(\fR\rmanifestEntry\"\x9c\x01\n" +
+	"\rArchiveConfig\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x12+\n" +
+	"\x11retention_seconds\x18\x03 \x01(\rR\x10retentionSeconds\x122\n" +
+	"\x15base_interval_seconds\x18\x04 \x01(\rR\x13baseIntervalSeconds\"H\n" +
+	"\x11SetArchiveRequest\x123\n" +
+	"\aarchive\x18\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"\x14\n" +
+	"\x12SetArchiveResponse\"\x96\x03\n" +
+	"\x0fArchivePosition\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x01 \x01(\x04R\tarchiveId\x12\x1f\n" +
+	"\vsince_index\x18\x02 \x01(\x04R\n" +
+	"sinceIndex\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12E\n" +
+	"\rmissing_spans\x18\x04 \x03(\v2 .splitkv.v1.ArchivePosition.SpanR\fmissingSpans\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x05 \x01(\x04R\tbaseIndex\x12(\n" +
+	"\x10base_time_micros\x18\x06 \x01(\x03R\x0ebaseTimeMicros\x124\n" +
+	"\x16restorable_time_micros\x18\a \x01(\x03R\x14restorableTimeMicros\x1ag\n" +
+	"\x04Span\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\x12#\n" +
+	"\rthrough_index\x18\x03 \x01(\x04R\fthroughIndex\"\xc7\x02\n" +
+	"\x11NodeArchiveStatus\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x01 \x01(\x04R\tarchiveId\x12;\n" +
+	"\x06shards\x18\x02 \x03(\v2#.splitkv.v1.NodeArchiveStatus.ShardR\x06shards\x12\x1f\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
+	"lagSeconds\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12%\n" +
+	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x1ax\n" +
+	"\x05Shard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x127\n" +
+	"\bposition\x18\x04 \x01(\v2\x1b.splitkv.v1.ArchivePositionR\bpositionB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_backup_proto_rawDescOnce sync.Once
@@ -268,20 +768,31 @@ func file_api_splitkv_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_backup_proto_rawDescData
 }
 
-var file_api_splitkv_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_splitkv_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_splitkv_v1_backup_proto_goTypes = []any{
-	(*BackupTarget)(nil),        // 0: splitkv.v1.BackupTarget
-	(*ProbeTargetRequest)(nil),  // 1: splitkv.v1.ProbeTargetRequest
-	(*ProbeTargetResponse)(nil), // 2: splitkv.v1.ProbeTargetResponse
-	(*WritePieceResponse)(nil),  // 3: splitkv.v1.WritePieceResponse
+	(*BackupTarget)(nil),            // 0: splitkv.v1.BackupTarget
+	(*ProbeTargetRequest)(nil),      // 1: splitkv.v1.ProbeTargetRequest
+	(*ProbeTargetResponse)(nil),     // 2: splitkv.v1.ProbeTargetResponse
+	(*WritePieceResponse)(nil),      // 3: splitkv.v1.WritePieceResponse
+	(*ArchiveConfig)(nil),           // 4: splitkv.v1.ArchiveConfig
+	(*SetArchiveRequest)(nil),       // 5: splitkv.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),      // 6: splitkv.v1.SetArchiveResponse
+	(*ArchivePosition)(nil),         // 7: splitkv.v1.ArchivePosition
+	(*NodeArchiveStatus)(nil),       // 8: splitkv.v1.NodeArchiveStatus
+	(*ArchivePosition_Span)(nil),    // 9: splitkv.v1.ArchivePosition.Span
+	(*NodeArchiveStatus_Shard)(nil), // 10: splitkv.v1.NodeArchiveStatus.Shard
 }
 var file_api_splitkv_v1_backup_proto_depIdxs = []int32{
-	0, // 0: splitkv.v1.ProbeTargetRequest.target:type_name -> splitkv.v1.BackupTarget
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0,  // 0: splitkv.v1.ProbeTargetRequest.target:type_name -> splitkv.v1.BackupTarget
+	4,  // 1: splitkv.v1.SetArchiveRequest.archive:type_name -> splitkv.v1.ArchiveConfig
+	9,  // 2: splitkv.v1.ArchivePosition.missing_spans:type_name -> splitkv.v1.ArchivePosition.Span
+	10, // 3: splitkv.v1.NodeArchiveStatus.shards:type_name -> splitkv.v1.NodeArchiveStatus.Shard
+	7,  // 4: splitkv.v1.NodeArchiveStatus.Shard.position:type_name -> splitkv.v1.ArchivePosition
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_backup_proto_init() }
@@ -295,7 +806,7 @@ func file_api_splitkv_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_backup_proto_rawDesc), len(file_api_splitkv_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3339,8 +3339,11 @@ type RequestBatch struct {
 	// deduct their wait in buffers. It is the cluster_time_micros of the stream's last
 	// ResponseBatch, plus the time since the caller received that.
 	ClusterTimeMicros int64 `protobuf:"varint,2,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional: the highest hybrid_time_micros that the caller has received on any stream. A restore to a
+	// point in time then never holds one of the stream's later writes without those that had been answered.
+	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -3387,6 +3390,13 @@ func (x *RequestBatch) GetClusterTimeMicros() int64 {
 	return 0
 }
 
+func (x *RequestBatch) GetHybridTimeMicros() int64 {
+	if x != nil {
+		return x.HybridTimeMicros
+	}
+	return 0
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -3398,9 +3408,11 @@ type ResponseBatch struct {
 	MinDirectRate uint32 `protobuf:"varint,40,opt,name=min_direct_rate,json=minDirectRate,proto3" json:"min_direct_rate,omitempty"`
 	// The requests a second that the node serves as a leader; zero if they are few.
 	// A client should prefer a gateway with a far lower rate.
-	LeaderRate    uint32 `protobuf:"varint,41,opt,name=leader_rate,json=leaderRate,proto3" json:"leader_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderRate uint32 `protobuf:"varint,41,opt,name=leader_rate,json=leaderRate,proto3" json:"leader_rate,omitempty"`
+	// Zero unless an archive runs.
+	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -3464,6 +3476,13 @@ func (x *ResponseBatch) GetMinDirectRate() uint32 {
 func (x *ResponseBatch) GetLeaderRate() uint32 {
 	if x != nil {
 		return x.LeaderRate
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetHybridTimeMicros() int64 {
+	if x != nil {
+		return x.HybridTimeMicros
 	}
 	return 0
 }
@@ -4118,17 +4137,19 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x05Relay\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\rR\x06weight\"o\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\"\x9e\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xf6\x01\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x12-\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xa5\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
 	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed\x12&\n" +
 	"\x0fmin_direct_rate\x18( \x01(\rR\rminDirectRate\x12\x1f\n" +
 	"\vleader_rate\x18) \x01(\rR\n" +
-	"leaderRate\"\xb1\x02\n" +
+	"leaderRate\x12-\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xb1\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +

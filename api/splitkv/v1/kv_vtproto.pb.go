@@ -1053,6 +1053,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	}
 	r := new(RequestBatch)
 	r.ClusterTimeMicros = m.ClusterTimeMicros
+	r.HybridTimeMicros = m.HybridTimeMicros
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -1080,6 +1081,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.ClusterTimeUnconfirmed = m.ClusterTimeUnconfirmed
 	r.MinDirectRate = m.MinDirectRate
 	r.LeaderRate = m.LeaderRate
+	r.HybridTimeMicros = m.HybridTimeMicros
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -2573,6 +2575,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	if this.ClusterTimeMicros != that.ClusterTimeMicros {
 		return false
 	}
+	if this.HybridTimeMicros != that.HybridTimeMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2616,6 +2621,9 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		return false
 	}
 	if this.LeaderRate != that.LeaderRate {
+		return false
+	}
+	if this.HybridTimeMicros != that.HybridTimeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5416,6 +5424,14 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HybridTimeMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HybridTimeMicros))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.ClusterTimeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
 		i--
@@ -5465,6 +5481,14 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HybridTimeMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HybridTimeMicros))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.LeaderRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRate))
@@ -6857,6 +6881,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.ClusterTimeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
 	}
+	if m.HybridTimeMicros != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6884,6 +6911,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.LeaderRate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderRate))
+	}
+	if m.HybridTimeMicros != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13985,6 +14015,16 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14147,6 +14187,16 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21793,6 +21843,16 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21955,6 +22015,16 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,9 @@ const (
 	// FeatureWatch allows watches, and the logged expiries that they need.
 	FeatureWatch = Feature(ClusterVersion3)
 
+	// FeatureArchive allows the continuous backup: its setting, the shards' positions and the timestamps of entries.
+	FeatureArchive = Feature(DevelopmentClusterVersion)
+
 	// FeatureFollowerReads allows a follower to ask its leader for a read index.
 	FeatureFollowerReads = Feature(DevelopmentClusterVersion)
 

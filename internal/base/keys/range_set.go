@@ -68,3 +68,21 @@ func (s RangeSet) ListGaps(within Range) (gaps RangeSet) {
 	}
 	return gaps
 }
+
+// Intersect returns the parts of s that lie within limit.
+func (s RangeSet) Intersect(limit Range) (parts RangeSet) {
+	for _, r := range s {
+		if r.Overlaps(limit) {
+			parts = append(parts, r.Intersect(limit))
+		}
+	}
+	return parts
+}
+
+// Remove returns the parts of s that lie outside removed.
+func (s RangeSet) Remove(removed Range) (parts RangeSet) {
+	for _, r := range s {
+		parts = append(parts, RangeSet{removed}.ListGaps(r)...)
+	}
+	return parts
+}

@@ -89,6 +89,8 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		settings.AutomationFrozen = request.SetAutomation.GetFrozen()
 		l.setSettings(settings)
 		return &directorypb.Answer{}
+	case *directorypb.Call_SetArchive:
+		return l.setArchive(request.SetArchive.GetArchive())
 	case *directorypb.Call_RecordEvent:
 		l.events.setOutcome(request.RecordEvent.CloneVT(), request.RecordEvent.Outcome)
 		return &directorypb.Answer{}
@@ -164,6 +166,7 @@ func (l *leader) describeCluster(now time.Duration) *pb.GetClusterResponse {
 	response := &pb.GetClusterResponse{
 		ClusterId:          l.service.options.ClusterID,
 		AutomationFrozen:   l.settings.AutomationFrozen,
+		Archive:            l.settings.Archive,
 		ShardCount:         uint32(len(l.shards.records.keys) - 1),
 		SystemLeaderNodeId: uint64(l.service.selfID),
 		ClusterVersion:     uint32(ids.DecodeClusterVersion(l.service.cache.settings.Load().GetVersion())),

@@ -94,6 +94,7 @@ func (s *Service) GetCluster(done func(*pb.GetClusterResponse, error)) {
 		response := &pb.GetClusterResponse{
 			ClusterId:        s.options.ClusterID,
 			AutomationFrozen: s.IsAutomationFrozen(),
+			Archive:          s.GetArchive(),
 			ClusterVersion:   uint32(s.GetClusterVersion()),
 			ShardCount:       uint32(len(s.options.Routes.List(keys.Range{}))),
 		}

@@ -11,9 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
+
+const maxLocationBytes = 1024
 
 // openTarget returns the target's store, in which the node may write file.
 func openTarget(ctx context.Context, target *pb.BackupTarget, file, expectedSuffix string) (objectstore.Store, error) {
@@ -100,4 +103,18 @@ func (s *Service) WritePiece(request *pb.WritePieceRequest, stream pb.Admin_Writ
 		return newScanError(reader, writeErr)
 	}
 	return convertTargetError(writeErr)
+}
+
+// SetArchive implements pb.AdminServer.
+func (s *Service) SetArchive(ctx context.Context, request *pb.SetArchiveRequest) (*pb.SetArchiveResponse, error) {
+	if request.Archive.IsRunning() {
+		if store, err := objectstore.Open(request.Archive.Location); err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		} else if store.String() != request.Archive.Location || len(store.String()) > maxLocationBytes {
+			return nil, status.Errorf(codes.InvalidArgument, "location must be absolute, without a final slash, and at most %d bytes", maxLocationBytes)
+		}
+	}
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.SetArchiveResponse, error)) {
+		n.Directory().SetArchive(request, n.ClusterTime(), done)
+	})
 }

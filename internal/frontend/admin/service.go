@@ -166,7 +166,7 @@ func (s *Service) describeNode(verificationID uint64) *pb.GetNodeResponse {
 	clusterID, nodeID := started.Identity()
 	response.ClusterId, response.Node.Id = clusterID, uint64(nodeID)
 	response.Load, response.UnavailableReplicas = started.GetLoad(), started.ListUnavailable()
-	response.CutOff = started.Directory().HasLostLeader()
+	response.CutOff, response.Archive = started.Directory().HasLostLeader(), started.GetArchiveStatus()
 	stats := started.Stats()
 	counters, tableIndex := stats.Counters, stats.Storage.TableIndex
 	response.TableIndex = &pb.TableIndexStatus{

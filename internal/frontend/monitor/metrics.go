@@ -44,6 +44,10 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	collectTransactions(out, started.GetTxnStats())
 	out.emitGauge("backup_capture_bytes", "Size of the files kept for running or interrupted backups; live stores may share them.",
 		float64(started.Captures().GetByteCount()))
+	archive := started.GetArchiveStatus()
+	out.emitGauge("archive_lag_seconds", "Age of the latest time to which all shards that this node leads can be restored; 0 without an archive.",
+		archive.GetLagSeconds())
+	out.emitCounter("archive_uploaded_bytes_total", "Bytes of log and bases written to the running archive.", float64(archive.GetUploadedBytes()))
 	for _, status := range stats.Leaders {
 		collectShard(out.withLabel("shard", strconv.FormatUint(status.Route.Shard.Id, 10)), status)
 	}

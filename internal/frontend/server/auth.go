@@ -58,6 +58,7 @@ var accessTable = map[string]access{
 	pb.Admin_InitCluster_FullMethodName:    operateAccess,
 	pb.Admin_SetNodeState_FullMethodName:   operateAccess,
 	pb.Admin_SetAutomation_FullMethodName:  operateAccess,
+	pb.Admin_SetArchive_FullMethodName:     operateAccess,
 	pb.Admin_SplitShard_FullMethodName:     operateAccess,
 	pb.Admin_AbortSplit_FullMethodName:     operateAccess,
 	pb.Admin_SetCopyRate_FullMethodName:    operateAccess,

@@ -72,6 +72,10 @@ var idleMeter = fanin.NewMeter(fanin.Config{}, 1, nil)
 
 func (n *fakeNode) FanIn() *fanin.Meter { return idleMeter }
 
+func (*fakeNode) GetHybridTime() ids.Timestamp { return 0 }
+
+func (*fakeNode) ObserveClientTime(ids.Timestamp) {}
+
 func (n *fakeNode) ReadClusterTime() (ids.Timestamp, bool) { return testClusterTime, true }
 
 func (n *fakeNode) WithAddresses(route *pb.Route) *pb.Route {

@@ -58,6 +58,8 @@ type Node interface {
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
 	ReadClusterTime() (now ids.Timestamp, isConfirmed bool)
+	GetHybridTime() ids.Timestamp
+	ObserveClientTime(ids.Timestamp)
 }
 
 // Peers serves connections from other nodes.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
@@ -93,6 +94,7 @@ func (s *stream) admitRequests(execute executeFunc) error {
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
 	}
+	s.node.ObserveClientTime(ids.Timestamp(s.requests.HybridTimeMicros))
 	if len(s.requests.refusals) > 0 {
 		s.window.refuseRequests(s.requests.refusals, s.requests.lastRefused)
 	}
@@ -171,6 +173,7 @@ func (s *stream) sendResponses() error {
 	}
 	now, isConfirmed := s.node.ReadClusterTime()
 	s.isSending, batch.ClusterTimeMicros, batch.ClusterTimeUnconfirmed = true, int64(now), !isConfirmed
+	batch.HybridTimeMicros = int64(s.node.GetHybridTime())
 	advice := s.node.FanIn().GetAdvice()
 	batch.MinDirectRate, batch.LeaderRate = advice.MinDirectRate, advice.LeaderRate
 	return s.conn.Send(&batch.ResponseBatch)

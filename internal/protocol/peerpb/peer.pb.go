@@ -216,6 +216,8 @@ type Message struct {
 	CarriedPing *Ping `protobuf:"bytes,11,opt,name=carried_ping,json=carriedPing,proto3" json:"carried_ping,omitempty"`
 	// With replica: the receiver's monotonic clock in its latest ping request, plus the time since that arrived.
 	EchoMicros int64 `protobuf:"varint,21,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	// With forward or forward_reply, while an archive runs.
+	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
 	// Control lane.
 	Replica *ReplicaMessage `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Ping    *Ping           `protobuf:"bytes,2,opt,name=ping,proto3" json:"ping,omitempty"`
@@ -347,6 +349,13 @@ func (x *Message) GetCarriedPing() *Ping {
 func (x *Message) GetEchoMicros() int64 {
 	if x != nil {
 		return x.EchoMicros
+	}
+	return 0
+}
+
+func (x *Message) GetHybridTimeMicros() int64 {
+	if x != nil {
+		return x.HybridTimeMicros
 	}
 	return 0
 }
@@ -3492,7 +3501,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xaf\t\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xde\t\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -3508,7 +3517,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0ereceiver_round\x18\x18 \x01(\x04R\rreceiverRound\x128\n" +
 	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x12\x1f\n" +
 	"\vecho_micros\x18\x15 \x01(\x03R\n" +
-	"echoMicros\x129\n" +
+	"echoMicros\x12-\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\x129\n" +
 	"\areplica\x18\x01 \x01(\v2\x1f.splitkv.peer.v1.ReplicaMessageR\areplica\x12)\n" +
 	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +
 	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +

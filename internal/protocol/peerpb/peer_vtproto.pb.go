@@ -39,6 +39,7 @@ func (m *Message) CloneVT() *Message {
 	r.ReceiverRound = m.ReceiverRound
 	r.CarriedPing = m.CarriedPing.CloneVT()
 	r.EchoMicros = m.EchoMicros
+	r.HybridTimeMicros = m.HybridTimeMicros
 	r.Replica = m.Replica.CloneVT()
 	r.Ping = m.Ping.CloneVT()
 	r.NewerDiskEpoch = m.NewerDiskEpoch
@@ -1168,6 +1169,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.WatchReply.EqualVT(that.WatchReply) {
+		return false
+	}
+	if this.HybridTimeMicros != that.HybridTimeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2737,6 +2741,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HybridTimeMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HybridTimeMicros))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.WatchReply != nil {
 		size, err := m.WatchReply.MarshalToSizedBufferVT(dAtA[:i])
@@ -5963,6 +5975,9 @@ func (m *Message) SizeVT() (n int) {
 		l = m.WatchReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HybridTimeMicros != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7795,6 +7810,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15144,6 +15169,16 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

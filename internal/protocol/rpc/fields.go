@@ -10,6 +10,7 @@ import (
 const (
 	BatchRequestsField    = 1
 	BatchClusterTimeField = 2
+	BatchHybridTimeField  = 160
 
 	RequestIDField          = 1
 	RequestTxnField         = 2

@@ -227,10 +227,12 @@ type Applied struct {
 	// No row expires after this time; zero if no row has had a TTL.
 	LatestExpiryMicros int64 `protobuf:"varint,7,opt,name=latest_expiry_micros,json=latestExpiryMicros,proto3" json:"latest_expiry_micros,omitempty"`
 	// The encoded TxnChanges that build the table of locks and decisions.
-	TxnTable      []byte      `protobuf:"bytes,50,opt,name=txn_table,json=txnTable,proto3" json:"txn_table,omitempty"`
-	WatchLease    *WatchLease `protobuf:"bytes,70,opt,name=watch_lease,json=watchLease,proto3" json:"watch_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TxnTable         []byte              `protobuf:"bytes,50,opt,name=txn_table,json=txnTable,proto3" json:"txn_table,omitempty"`
+	WatchLease       *WatchLease         `protobuf:"bytes,70,opt,name=watch_lease,json=watchLease,proto3" json:"watch_lease,omitempty"`
+	Archive          *v1.ArchivePosition `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
+	HybridTimeMicros int64               `protobuf:"varint,161,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Applied) Reset() {
@@ -331,6 +333,20 @@ func (x *Applied) GetWatchLease() *WatchLease {
 		return x.WatchLease
 	}
 	return nil
+}
+
+func (x *Applied) GetArchive() *v1.ArchivePosition {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *Applied) GetHybridTimeMicros() int64 {
+	if x != nil {
+		return x.HybridTimeMicros
+	}
+	return 0
 }
 
 type TxnChanges struct {
@@ -747,6 +763,7 @@ type Control struct {
 	//	*Control_Membership
 	//	*Control_SetCopyRate
 	//	*Control_WatchLease
+	//	*Control_ArchivePosition
 	Command       isControl_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -852,6 +869,15 @@ func (x *Control) GetWatchLease() *WatchLease {
 	return nil
 }
 
+func (x *Control) GetArchivePosition() *v1.ArchivePosition {
+	if x != nil {
+		if x, ok := x.Command.(*Control_ArchivePosition); ok {
+			return x.ArchivePosition
+		}
+	}
+	return nil
+}
+
 type isControl_Command interface {
 	isControl_Command()
 }
@@ -887,6 +913,10 @@ type Control_WatchLease struct {
 	WatchLease *WatchLease `protobuf:"bytes,70,opt,name=watch_lease,json=watchLease,proto3,oneof"`
 }
 
+type Control_ArchivePosition struct {
+	ArchivePosition *v1.ArchivePosition `protobuf:"bytes,160,opt,name=archive_position,json=archivePosition,proto3,oneof"`
+}
+
 func (*Control_SplitBegin) isControl_Command() {}
 
 func (*Control_SplitCommit) isControl_Command() {}
@@ -900,6 +930,8 @@ func (*Control_Membership) isControl_Command() {}
 func (*Control_SetCopyRate) isControl_Command() {}
 
 func (*Control_WatchLease) isControl_Command() {}
+
+func (*Control_ArchivePosition) isControl_Command() {}
 
 type SplitCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1442,7 +1474,7 @@ var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\x8f\x03\n" +
+	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\xf6\x03\n" +
 	"\aApplied\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x12\n" +
@@ -1455,7 +1487,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\x12\x1b\n" +
 	"\ttxn_table\x182 \x01(\fR\btxnTable\x12=\n" +
 	"\vwatch_lease\x18F \x01(\v2\x1c.splitkv.state.v1.WatchLeaseR\n" +
-	"watchLease\"C\n" +
+	"watchLease\x126\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionR\aarchive\x12-\n" +
+	"\x12hybrid_time_micros\x18\xa1\x01 \x01(\x03R\x10hybridTimeMicros\"C\n" +
 	"\n" +
 	"TxnChanges\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xed\x01\n" +
@@ -1491,7 +1525,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vTxnDecision\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
 	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
-	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\xae\x03\n" +
+	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\xf9\x03\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -1506,7 +1540,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rset_copy_rate\x18\n" +
 	" \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRate\x12?\n" +
 	"\vwatch_lease\x18F \x01(\v2\x1c.splitkv.state.v1.WatchLeaseH\x00R\n" +
-	"watchLeaseB\t\n" +
+	"watchLease\x12I\n" +
+	"\x10archive_position\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionH\x00R\x0farchivePositionB\t\n" +
 	"\acommand\"\xc2\x01\n" +
 	"\vSplitCommit\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
@@ -1611,42 +1646,45 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*v1.Shard)(nil),              // 17: splitkv.v1.Shard
 	(*v1.Split)(nil),              // 18: splitkv.v1.Split
 	(*WatchLease)(nil),            // 19: splitkv.state.v1.WatchLease
-	(*v1.TxnAttempt)(nil),         // 20: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 21: splitkv.v1.TxnParticipant
-	(*v1.SetCopyRateRequest)(nil), // 22: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 23: splitkv.state.v1.RetainedLog
+	(*v1.ArchivePosition)(nil),    // 20: splitkv.v1.ArchivePosition
+	(*v1.TxnAttempt)(nil),         // 21: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 22: splitkv.v1.TxnParticipant
+	(*v1.SetCopyRateRequest)(nil), // 23: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 24: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	17, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
 	18, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
 	19, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	5,  // 3: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
-	7,  // 4: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
-	6,  // 5: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
-	9,  // 6: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
-	6,  // 7: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	20, // 8: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
-	8,  // 9: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 10: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	20, // 11: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	21, // 12: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	18, // 13: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	11, // 14: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	12, // 15: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	17, // 16: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	22, // 17: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	19, // 18: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	1,  // 19: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	17, // 20: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 21: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	23, // 22: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
-	16, // 23: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	15, // 24: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
+	5,  // 4: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
+	7,  // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
+	6,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
+	9,  // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
+	6,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
+	21, // 9: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	8,  // 10: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 11: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	21, // 12: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	22, // 13: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	18, // 14: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	11, // 15: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	12, // 16: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	17, // 17: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	23, // 18: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	19, // 19: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	20, // 20: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 21: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	17, // 22: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 23: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	24, // 24: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
+	16, // 25: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	15, // 26: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -1664,6 +1702,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 		(*Control_Membership)(nil),
 		(*Control_SetCopyRate)(nil),
 		(*Control_WatchLease)(nil),
+		(*Control_ArchivePosition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -33,6 +33,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.LastVersion = m.LastVersion
 	r.LatestExpiryMicros = m.LatestExpiryMicros
 	r.WatchLease = m.WatchLease.CloneVT()
+	r.HybridTimeMicros = m.HybridTimeMicros
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -56,6 +57,13 @@ func (m *Applied) CloneVT() *Applied {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.TxnTable = tmpBytes
+	}
+	if rhs := m.Archive; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ArchivePosition }); ok {
+			r.Archive = vtpb.CloneVT()
+		} else {
+			r.Archive = proto.Clone(rhs).(*v1.ArchivePosition)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -338,6 +346,21 @@ func (m *Control_WatchLease) CloneVT() isControl_Command {
 	return r
 }
 
+func (m *Control_ArchivePosition) CloneVT() isControl_Command {
+	if m == nil {
+		return (*Control_ArchivePosition)(nil)
+	}
+	r := new(Control_ArchivePosition)
+	if rhs := m.ArchivePosition; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ArchivePosition }); ok {
+			r.ArchivePosition = vtpb.CloneVT()
+		} else {
+			r.ArchivePosition = proto.Clone(rhs).(*v1.ArchivePosition)
+		}
+	}
+	return r
+}
+
 func (m *SplitCommit) CloneVT() *SplitCommit {
 	if m == nil {
 		return (*SplitCommit)(nil)
@@ -539,6 +562,18 @@ func (this *Applied) EqualVT(that *Applied) bool {
 		return false
 	}
 	if this.EntryChecksum != that.EntryChecksum {
+		return false
+	}
+	if equal, ok := interface{}(this.Archive).(interface {
+		EqualVT(*v1.ArchivePosition) bool
+	}); ok {
+		if !equal.EqualVT(that.Archive) {
+			return false
+		}
+	} else if !proto.Equal(this.Archive, that.Archive) {
+		return false
+	}
+	if this.HybridTimeMicros != that.HybridTimeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -974,6 +1009,37 @@ func (this *Control_WatchLease) EqualVT(thatIface isControl_Command) bool {
 	return true
 }
 
+func (this *Control_ArchivePosition) EqualVT(thatIface isControl_Command) bool {
+	that, ok := thatIface.(*Control_ArchivePosition)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ArchivePosition, that.ArchivePosition; p != q {
+		if p == nil {
+			p = &v1.ArchivePosition{}
+		}
+		if q == nil {
+			q = &v1.ArchivePosition{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.ArchivePosition) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SplitCommit) EqualVT(that *SplitCommit) bool {
 	if this == that {
 		return true
@@ -1248,6 +1314,37 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HybridTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HybridTimeMicros))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Archive != nil {
+		if vtmsg, ok := interface{}(m.Archive).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Archive)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.EntryChecksum != 0 {
 		i -= 4
@@ -1962,6 +2059,39 @@ func (m *Control_WatchLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Control_ArchivePosition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_ArchivePosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ArchivePosition != nil {
+		if vtmsg, ok := interface{}(m.ArchivePosition).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ArchivePosition)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SplitCommit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2478,6 +2608,19 @@ func (m *Applied) SizeVT() (n int) {
 	if m.EntryChecksum != 0 {
 		n += 6
 	}
+	if m.Archive != nil {
+		if size, ok := interface{}(m.Archive).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Archive)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HybridTimeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HybridTimeMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2752,6 +2895,24 @@ func (m *Control_WatchLease) SizeVT() (n int) {
 	_ = l
 	if m.WatchLease != nil {
 		l = m.WatchLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Control_ArchivePosition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ArchivePosition != nil {
+		if size, ok := interface{}(m.ArchivePosition).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ArchivePosition)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3256,6 +3417,69 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EntryChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &v1.ArchivePosition{}
+			}
+			if unmarshal, ok := interface{}(m.Archive).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Archive); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HybridTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4540,6 +4764,63 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Command = &Control_WatchLease{WatchLease: v}
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivePosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_ArchivePosition); ok {
+				if unmarshal, ok := interface{}(oneof.ArchivePosition).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ArchivePosition); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.ArchivePosition{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Control_ArchivePosition{ArchivePosition: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6014,6 +6295,69 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EntryChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &v1.ArchivePosition{}
+			}
+			if unmarshal, ok := interface{}(m.Archive).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Archive); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
+			}
+			m.HybridTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HybridTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7289,6 +7633,63 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Command = &Control_WatchLease{WatchLease: v}
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivePosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_ArchivePosition); ok {
+				if unmarshal, ok := interface{}(oneof.ArchivePosition).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ArchivePosition); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.ArchivePosition{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Control_ArchivePosition{ArchivePosition: v}
 			}
 			iNdEx = postIndex
 		default:

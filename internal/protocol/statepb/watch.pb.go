@@ -7,6 +7,7 @@
 package statepb
 
 import (
+	v1 "github.com/finchline/splitkv/api/splitkv/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -85,14 +86,17 @@ func (x *WatchLease) GetExpiresAtMicros() int64 {
 	return 0
 }
 
-// RetainedLog describes the applied entries that a tombstone keeps for watches.
+// RetainedLog describes the applied entries that a tombstone keeps for watches and for the archive.
 type RetainedLog struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SinceIndex      uint64                 `protobuf:"varint,1,opt,name=since_index,json=sinceIndex,proto3" json:"since_index,omitempty"`
 	ThroughIndex    uint64                 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
 	ExpiresAtMicros int64                  `protobuf:"varint,3,opt,name=expires_at_micros,json=expiresAtMicros,proto3" json:"expires_at_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Archive         *v1.ArchivePosition    `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
+	// With archive, if through_index is a cutover.
+	Children      []*v1.Shard `protobuf:"bytes,161,rep,name=children,proto3" json:"children,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainedLog) Reset() {
@@ -144,6 +148,20 @@ func (x *RetainedLog) GetExpiresAtMicros() int64 {
 		return x.ExpiresAtMicros
 	}
 	return 0
+}
+
+func (x *RetainedLog) GetArchive() *v1.ArchivePosition {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *RetainedLog) GetChildren() []*v1.Shard {
+	if x != nil {
+		return x.Children
+	}
+	return nil
 }
 
 // WatchCursor is followed by a CRC-32 that also covers the cluster's ID and the watch's request.
@@ -310,7 +328,7 @@ var File_internal_protocol_statepb_watch_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_watch_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/statepb/watch.proto\x12\x10splitkv.state.v1\"\xc6\x01\n" +
+	"%internal/protocol/statepb/watch.proto\x12\x10splitkv.state.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\"\xc6\x01\n" +
 	"\n" +
 	"WatchLease\x12:\n" +
 	"\x06ranges\x18\x01 \x03(\v2\".splitkv.state.v1.WatchLease.RangeR\x06ranges\x12\x1f\n" +
@@ -319,12 +337,14 @@ const file_internal_protocol_statepb_watch_proto_rawDesc = "" +
 	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\x1a/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x7f\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xe7\x01\n" +
 	"\vRetainedLog\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12#\n" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12*\n" +
-	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\"\xa6\x01\n" +
+	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\x126\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionR\aarchive\x12.\n" +
+	"\bchildren\x18\xa1\x01 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\"\xa6\x01\n" +
 	"\vWatchCursor\x12D\n" +
 	"\tpositions\x18\x01 \x03(\v2&.splitkv.state.v1.WatchCursor.PositionR\tpositions\x1aQ\n" +
 	"\bPosition\x12\x14\n" +
@@ -351,15 +371,19 @@ var file_internal_protocol_statepb_watch_proto_goTypes = []any{
 	(*WatchCursor)(nil),          // 2: splitkv.state.v1.WatchCursor
 	(*WatchLease_Range)(nil),     // 3: splitkv.state.v1.WatchLease.Range
 	(*WatchCursor_Position)(nil), // 4: splitkv.state.v1.WatchCursor.Position
+	(*v1.ArchivePosition)(nil),   // 5: splitkv.v1.ArchivePosition
+	(*v1.Shard)(nil),             // 6: splitkv.v1.Shard
 }
 var file_internal_protocol_statepb_watch_proto_depIdxs = []int32{
 	3, // 0: splitkv.state.v1.WatchLease.ranges:type_name -> splitkv.state.v1.WatchLease.Range
-	4, // 1: splitkv.state.v1.WatchCursor.positions:type_name -> splitkv.state.v1.WatchCursor.Position
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: splitkv.state.v1.RetainedLog.archive:type_name -> splitkv.v1.ArchivePosition
+	6, // 2: splitkv.state.v1.RetainedLog.children:type_name -> splitkv.v1.Shard
+	4, // 3: splitkv.state.v1.WatchCursor.positions:type_name -> splitkv.state.v1.WatchCursor.Position
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_watch_proto_init() }

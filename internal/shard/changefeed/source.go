@@ -38,12 +38,9 @@ type Source struct {
 
 // NewSource describes the log of a replica with the given state.
 func NewSource(applied *statemachine.Applied, log Log) Source {
-	source := Source{Shard: applied.Shard, Log: log, Since: math.MaxUint64, Through: applied.Entry.Index, IsRunning: true, LogTime: applied.LogTime}
+	source := Source{Shard: applied.Shard, Log: log, Since: math.MaxUint64, Through: applied.GetLastEffectiveIndex(), IsRunning: !applied.IsFrozen(), LogTime: applied.LogTime}
 	if applied.WatchLease != nil {
 		source.Since = ids.Index(applied.WatchLease.SinceIndex)
-	}
-	if applied.IsFrozen() { // The children's logs have other entries with the later indexes.
-		source.Through, source.IsRunning = ids.Index(applied.Split.EndIndex), false
 	}
 	return source
 }

@@ -30,6 +30,8 @@ const (
 	maxEntryFormat = EntryFormatCompact
 	// txnChangesFlag is added to the format's byte if the entry has TxnChanges in place of Control.
 	txnChangesFlag = 0x80
+	// hybridTimeFlag is added if HybridTime follows the results, as a little-endian 64-bit integer.
+	hybridTimeFlag = 0x40
 )
 
 // selectEntryFormat returns the newest format that version allows.
@@ -55,6 +57,8 @@ type Entry struct {
 	LogTime      ids.Timestamp
 	LastVersion  ids.Version
 	LatestExpiry ids.Timestamp
+	// HybridTime orders the entries of all shards for a restore. It is zero unless the shard is archived.
+	HybridTime ids.Timestamp
 	// Control is opaque to this package.
 	Control []byte
 	// TxnChanges is for txntable.Applied.ApplyEntry.
@@ -68,7 +72,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return Entry{}, ErrMalformed
 	}
-	format := EntryFormat(data[0] &^ txnChangesFlag)
+	format := EntryFormat(data[0] &^ (txnChangesFlag | hybridTimeFlag))
 	if format < EntryFormatPlain || format > maxEntryFormat {
 		return Entry{}, fmt.Errorf("log entry has format version %d; this release reads up to version %d",
 			format, maxEntryFormat)
@@ -83,6 +87,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 	}
 	effectsSize, resultsSize := d.readUint64(), d.readUint64()
 	entry.effects, entry.results = d.readBytes(effectsSize), d.readBytes(resultsSize)
+	if data[0]&hybridTimeFlag != 0 {
+		entry.HybridTime = ids.Timestamp(d.readUint64())
+	}
 	if data[0]&txnChangesFlag != 0 {
 		entry.TxnChanges = d.data
 	} else {
@@ -191,7 +198,11 @@ func (b *entryBuilder) finish(control []byte) []byte {
 	} {
 		binary.LittleEndian.PutUint64(b.effects[1+8*index:], field)
 	}
-	b.effects = append(append(b.effects, b.results...), control...)
+	if b.effects = append(b.effects, b.results...); b.HybridTime != 0 {
+		b.effects = binary.LittleEndian.AppendUint64(b.effects, uint64(b.HybridTime))
+		b.effects[0] |= hybridTimeFlag
+	}
+	b.effects = append(b.effects, control...)
 	if len(b.txnChanges) > 0 {
 		changes, _ := (&statepb.TxnChanges{Changes: b.txnChanges}).MarshalVT() // cannot fail
 		b.effects, b.txnChanges = append(b.effects, changes...), nil

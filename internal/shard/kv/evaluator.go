@@ -35,6 +35,8 @@ const (
 // Log time advances to Earliest, and a TTL counts from Latest.
 type TimeBounds struct {
 	Earliest, Latest ids.Timestamp
+	// Hybrid becomes Entry.HybridTime.
+	Hybrid ids.Timestamp
 }
 
 // Base is the applied state on which a leader starts to evaluate.
@@ -124,6 +126,7 @@ func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	if e.shardTime = e.entry.LogTime; e.shardTime > now.Latest {
 		e.shardTime = now.Earliest
 	}
+	e.entry.HybridTime = now.Hybrid
 	e.entry.begin()
 	e.retries.prune(e.entry.LogTime)
 }

@@ -105,7 +105,7 @@ func (s *testShard) fetch(txn *pb.TxnRequest) *Write {
 }
 
 func (s *testShard) appendEntry(build func()) {
-	s.evaluator.BeginEntry(ids.Index(len(s.log)+1), TimeBounds{s.now, s.now})
+	s.evaluator.BeginEntry(ids.Index(len(s.log)+1), TimeBounds{Earliest: s.now, Latest: s.now})
 	build()
 	s.log = append(s.log, slices.Clone(s.evaluator.FinishEntry(nil)))
 }

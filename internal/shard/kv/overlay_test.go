@@ -61,7 +61,7 @@ func BenchmarkEvaluate(b *testing.B) {
 			for count := 0; b.Loop(); count++ {
 				if index := ids.Index(unappliedCount + count/entryWriteCount); count%entryWriteCount == 0 {
 					s.evaluator.Release(index - unappliedCount)
-					s.evaluator.BeginEntry(index, TimeBounds{s.now, s.now})
+					s.evaluator.BeginEntry(index, TimeBounds{Earliest: s.now, Latest: s.now})
 				}
 				write := &writes[count%len(writes)]
 				id := &write.id

@@ -16,6 +16,8 @@ import (
 type ShardReader struct {
 	Shard *pb.Shard
 	Index ids.Index
+	// HybridTime is zero unless the shard is archived.
+	HybridTime ids.Timestamp
 	// LastVersion is at least the version of every record that the shard has held.
 	LastVersion ids.Version
 	// MissingResultsExpiry is that of the retry table.
@@ -56,14 +58,36 @@ func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (
 					return err
 				}
 			}
-			current = current.asOf(ids.Timestamp(intent.LogTimeMicros))
-			if lock.Mode != statepb.TxnLock_MODE_SHARED && isCommitted(intent, version) {
-				current = commitLock(lock, current, ids.Version(version), &s.LastVersion)
-			}
-			s.locked[string(lock.Key)] = current
+			s.locked[string(lock.Key)] = resolveLock(txntable.HeldLock{TxnLock: lock, Intent: intent}, current, version, &s.LastVersion)
 		}
 	}
 	return nil
+}
+
+func resolveLock(lock txntable.HeldLock, current record, commitVersion uint64, lastVersion *ids.Version) record {
+	current = current.asOf(ids.Timestamp(lock.Intent.LogTimeMicros))
+	if lock.Mode != statepb.TxnLock_MODE_SHARED && isCommitted(lock.Intent, commitVersion) {
+		return commitLock(lock.TxnLock, current, ids.Version(commitVersion), lastVersion)
+	}
+	return current
+}
+
+// ResolveLock returns what the release of lock makes of the stored record, and raises lastVersion. An absent record is nil.
+func ResolveLock(lock txntable.HeldLock, stored *pb.Record, commitVersion uint64, lastVersion *ids.Version) *pb.Record {
+	current := record{ids.Version(stored.GetVersion()), ids.Timestamp(stored.GetExpiresAtMicros()), stored.GetValue()}
+	if current = resolveLock(lock, current, commitVersion, lastVersion); !current.isPresent() {
+		return nil
+	}
+	return current.toProto(lock.Key)
+}
+
+// DecodeRow returns a copy of a user key's stored record, or nil if row is empty.
+func DecodeRow(key, row []byte) (*pb.Record, error) {
+	stored, err := decodeRecord(row)
+	if err != nil || !stored.isPresent() {
+		return nil, err
+	}
+	return copyRecord(key, stored), nil
 }
 
 // Scan visits, in order, the records from start to the end of the shard.

@@ -40,6 +40,7 @@ type Tracker struct {
 	isDiskExhausted atomic.Bool
 	// clusterTime is nil until a majority has confirmed one.
 	clusterTime atomic.Pointer[clusterTime]
+	hybridTime  atomic.Int64
 
 	mu    sync.RWMutex
 	peers map[ids.NodeID]*peer

@@ -177,6 +177,7 @@ func (a *applier) applyPending() {
 }
 
 func (a *applier) report(committed raftgroup.Committed) {
+	a.shared.Peers.ObserveHybridTime(a.HybridTime)
 	a.retryBytes = a.retries.GetSize()
 	a.retryAccount.ChargeTable(a.retries)
 	report, changes := a.appliedReport, a.changes

@@ -133,6 +133,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 		if needed[index] {
 			state := &statemachine.State{Applied: a.Applied, Retries: a.retries.Clone()}
 			state.Txns = a.Txns.CopyRange(child.Range())
+			state.Archive = a.Archive.SkipThrough(r.shardID, a.Entry.Index)
 			state.Shard = child
 			states, encoders = append(states, state), append(encoders, state.NewEncoder())
 			deferred = append(deferred, child)

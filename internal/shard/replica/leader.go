@@ -159,7 +159,7 @@ func (l *leader) canPropose() bool {
 // beginEntry starts the next entry. ok is false while the time is unknown.
 func (l *leader) beginEntry() (ok bool) {
 	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
-	l.writes.BeginEntry(l.group.lastIndex+1, l.lease.getClusterVersion(), kv.TimeBounds{Earliest: earliest, Latest: latest})
+	l.writes.BeginEntry(l.group.lastIndex+1, l.lease.getClusterVersion(), kv.TimeBounds{Earliest: earliest, Latest: latest, Hybrid: l.drawHybridTime()})
 	return ok
 }
 

@@ -47,6 +47,7 @@ func (r *Replica) ReleaseLog(request retention.Request, isOverLimit bool) {
 		}
 		r.renewMemberHolds()
 		r.renewWatchHold(request.ForcedThrough)
+		r.renewArchiveHold(request.ForcedThrough)
 		request.Through = min(request.Through, r.getDurableIndex())
 		through, drops := r.logHolds.Release(request, r.group.log, max(r.applied.store.EstimateLiveBytes(), currentLagBytes))
 		r.isLogHeld.Store(through < request.Through)

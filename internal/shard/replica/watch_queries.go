@@ -180,15 +180,19 @@ func (w *watchQueries) close() {
 	w.waiting = nil
 }
 
-// DescribeRetainedLog returns what watches may need of the log, or nil. Only the done callback of Close may call it.
+// DescribeRetainedLog returns what watches and the archive may need of the log, or nil. Only the done callback of Close may call it.
 func (r *Replica) DescribeRetainedLog() *statepb.RetainedLog {
 	applied := &r.applier.Applied
-	if applied.WatchLease == nil {
+	if applied.WatchLease == nil && applied.Archive == nil {
 		return nil
 	}
 	source := changefeed.NewSource(applied, nil)
-	return &statepb.RetainedLog{
+	retained := &statepb.RetainedLog{
 		SinceIndex: uint64(source.Since), ThroughIndex: uint64(min(source.Through, r.group.log.LastEntry().Index)),
-		ExpiresAtMicros: applied.WatchLease.ExpiresAtMicros,
+		ExpiresAtMicros: applied.WatchLease.GetExpiresAtMicros(), Archive: applied.Archive,
 	}
+	if applied.Archive != nil && retained.ThroughIndex == uint64(source.Through) {
+		retained.Children = applied.ListChildren()
+	}
+	return retained
 }

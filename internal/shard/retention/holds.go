@@ -27,6 +27,8 @@ const (
 	KindMember Kind = "member"
 	// KindWatch stands for all watches that may resume. No copy of the shard can replace their entries.
 	KindWatch Kind = "watch"
+	// KindArchive is the continuous backup, which no copy can serve either.
+	KindArchive Kind = "archive"
 )
 
 // Reason says why a hold was dropped.
@@ -102,7 +104,7 @@ func (h *Holds) Release(request Request, log Log, copyBytes int64) (through ids.
 			reason = ReasonTruncated
 		case request.IsDiskLow:
 			reason = ReasonDiskLow
-		case hold.Owner.Kind != KindWatch && log.BytesAfter(hold.After) > copyBytes:
+		case hold.Owner.Kind != KindWatch && hold.Owner.Kind != KindArchive && log.BytesAfter(hold.After) > copyBytes:
 			reason = ReasonHoldLimit
 		case hold.After < request.ForcedThrough && !hold.IsUrgent:
 			reason = ReasonLogLimit

@@ -54,6 +54,7 @@ func (a *Applied) Advance(command *Command) Applied {
 	next, entry := *a, &command.Entry
 	next.Entry, next.LogTime = command.ID, max(a.LogTime, entry.LogTime)
 	next.LastVersion, next.LatestExpiry = max(a.LastVersion, entry.LastVersion), max(a.LatestExpiry, entry.LatestExpiry)
+	next.HybridTime = cmp.Or(entry.HybridTime, a.HybridTime)
 	switch control := command.Control.GetCommand().(type) {
 	case nil, *statepb.Control_ChecksumId:
 	case *statepb.Control_Membership:
@@ -62,6 +63,10 @@ func (a *Applied) Advance(command *Command) Applied {
 		}
 	case *statepb.Control_WatchLease:
 		next.WatchLease = replaceLease(a.WatchLease, control.WatchLease, command.ID.Index)
+	case *statepb.Control_ArchivePosition:
+		if next.Archive = control.ArchivePosition; next.Archive.GetArchiveId() == 0 {
+			next.Archive, next.HybridTime = nil, 0
+		}
 	default:
 		next.Split = reshard.Transition(a.Shard, a.Split, command.Control, command.ID.Index, next.LogTime)
 	}

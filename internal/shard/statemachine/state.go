@@ -32,10 +32,29 @@ type Applied struct {
 	Txns *txntable.Table
 	// WatchLease is nil unless a watch of the shard may resume.
 	WatchLease *statepb.WatchLease
+	// Archive is nil, and HybridTime zero, unless the shard is archived. HybridTime is that of the last entry with one.
+	Archive    *pb.ArchivePosition
+	HybridTime ids.Timestamp
 }
 
 // IsFrozen reports whether the shard has cut over to its children.
 func (a *Applied) IsFrozen() bool { return reshard.IsFrozen(a.Shard, a.Split) }
+
+// GetLastEffectiveIndex returns the index of Entry, or of the cutover. The children's logs have other entries with the later indexes.
+func (a *Applied) GetLastEffectiveIndex() ids.Index {
+	if a.IsFrozen() {
+		return ids.Index(a.Split.EndIndex)
+	}
+	return a.Entry.Index
+}
+
+// ListChildren returns nil unless the shard is frozen.
+func (a *Applied) ListChildren() []*pb.Shard {
+	if !a.IsFrozen() {
+		return nil
+	}
+	return reshard.DescribeChildren(a.Split, a.Shard)
+}
 
 // State is what a store keeps beside its rows.
 type State struct {
@@ -61,6 +80,8 @@ func (a *Applied) Encode(retryTable []byte) []byte {
 		Split:              a.Split,
 		RetryTable:         retryTable,
 		WatchLease:         a.WatchLease,
+		Archive:            a.Archive,
+		HybridTimeMicros:   int64(a.HybridTime),
 		TxnTable:           a.Txns.Encode(),
 	}).MarshalVT() // cannot fail
 	return data
@@ -123,6 +144,8 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 			Shard:        stored.Shard,
 			Split:        stored.Split,
 			WatchLease:   stored.WatchLease,
+			Archive:      stored.Archive,
+			HybridTime:   ids.Timestamp(stored.HybridTimeMicros),
 			Txns:         txns,
 
 			EntryChecksum: stored.EntryChecksum,

@@ -227,7 +227,8 @@ type Settings struct {
 	// The version to which every node must raise its disk. Zero means 1, as in each version field.
 	TargetVersion uint32 `protobuf:"varint,2,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
 	// The cluster version: every node's disk has reached it.
-	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version       uint32            `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Archive       *v1.ArchiveConfig `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +282,13 @@ func (x *Settings) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Settings) GetArchive() *v1.ArchiveConfig {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // Page holds every current entry with a revision in (after, through], ascending.
@@ -1155,6 +1163,7 @@ type Call struct {
 	//	*Call_AllocateSplit
 	//	*Call_SetNodeState
 	//	*Call_SetAutomation
+	//	*Call_SetArchive
 	//	*Call_Scatter
 	//	*Call_PinShardId
 	//	*Call_GetCluster
@@ -1244,6 +1253,15 @@ func (x *Call) GetSetAutomation() *v1.SetAutomationRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_SetAutomation); ok {
 			return x.SetAutomation
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetSetArchive() *v1.SetArchiveRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_SetArchive); ok {
+			return x.SetArchive
 		}
 	}
 	return nil
@@ -1350,6 +1368,10 @@ type Call_SetAutomation struct {
 	SetAutomation *v1.SetAutomationRequest `protobuf:"bytes,5,opt,name=set_automation,json=setAutomation,proto3,oneof"`
 }
 
+type Call_SetArchive struct {
+	SetArchive *v1.SetArchiveRequest `protobuf:"bytes,160,opt,name=set_archive,json=setArchive,proto3,oneof"`
+}
+
 type Call_Scatter struct {
 	Scatter *v1.ScatterRequest `protobuf:"bytes,6,opt,name=scatter,proto3,oneof"`
 }
@@ -1393,6 +1415,8 @@ func (*Call_AllocateSplit) isCall_Request() {}
 func (*Call_SetNodeState) isCall_Request() {}
 
 func (*Call_SetAutomation) isCall_Request() {}
+
+func (*Call_SetArchive) isCall_Request() {}
 
 func (*Call_Scatter) isCall_Request() {}
 
@@ -1717,7 +1741,7 @@ var File_internal_cluster_directory_directorypb_directory_proto protoreflect.Fil
 
 const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"Y\n" +
+	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"Y\n" +
 	"\x04Plan\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.splitkv.v1.NodeR\x05nodes\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\xe6\x01\n" +
@@ -1728,11 +1752,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"join_token\x18\x03 \x01(\x06R\tjoinToken\x12'\n" +
 	"\x05route\x18\x04 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12:\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\x12\x17\n" +
-	"\ais_dead\x18\x06 \x01(\bR\x06isDead\"x\n" +
+	"\ais_dead\x18\x06 \x01(\bR\x06isDead\"\xae\x01\n" +
 	"\bSettings\x12+\n" +
 	"\x11automation_frozen\x18\x01 \x01(\bR\x10automationFrozen\x12%\n" +
 	"\x0etarget_version\x18\x02 \x01(\rR\rtargetVersion\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\"\x81\x01\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x124\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"\x81\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x125\n" +
@@ -1811,13 +1836,15 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\xc1\x06\n" +
+	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x84\a\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
 	"\x0eallocate_split\x18\x03 \x01(\v2#.splitkv.directory.v1.AllocateSplitH\x00R\rallocateSplit\x12G\n" +
 	"\x0eset_node_state\x18\x04 \x01(\v2\x1f.splitkv.v1.SetNodeStateRequestH\x00R\fsetNodeState\x12I\n" +
-	"\x0eset_automation\x18\x05 \x01(\v2 .splitkv.v1.SetAutomationRequestH\x00R\rsetAutomation\x126\n" +
+	"\x0eset_automation\x18\x05 \x01(\v2 .splitkv.v1.SetAutomationRequestH\x00R\rsetAutomation\x12A\n" +
+	"\vset_archive\x18\xa0\x01 \x01(\v2\x1d.splitkv.v1.SetArchiveRequestH\x00R\n" +
+	"setArchive\x126\n" +
 	"\ascatter\x18\x06 \x01(\v2\x1a.splitkv.v1.ScatterRequestH\x00R\ascatter\x12\"\n" +
 	"\fpin_shard_id\x18\a \x01(\x04H\x00R\n" +
 	"pinShardId\x12@\n" +
@@ -1897,20 +1924,22 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*v1.Node)(nil),                 // 20: splitkv.v1.Node
 	(*v1.Shard)(nil),                // 21: splitkv.v1.Shard
 	(*v1.Route)(nil),                // 22: splitkv.v1.Route
-	(*peerpb.CaptureMessage)(nil),   // 23: splitkv.peer.v1.CaptureMessage
-	(*v1.NodeLoad)(nil),             // 24: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 25: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 26: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 27: splitkv.v1.SetAutomationRequest
-	(*v1.ScatterRequest)(nil),       // 28: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 29: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 30: splitkv.v1.ListSplitsRequest
-	(*v1.Event)(nil),                // 31: splitkv.v1.Event
-	(*v1.ListEventsRequest)(nil),    // 32: splitkv.v1.ListEventsRequest
-	(*peerpb.Command)(nil),          // 33: splitkv.peer.v1.Command
-	(*v1.NodeStatus)(nil),           // 34: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 35: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 36: splitkv.v1.Split
+	(*v1.ArchiveConfig)(nil),        // 23: splitkv.v1.ArchiveConfig
+	(*peerpb.CaptureMessage)(nil),   // 24: splitkv.peer.v1.CaptureMessage
+	(*v1.NodeLoad)(nil),             // 25: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 26: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 27: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 28: splitkv.v1.SetAutomationRequest
+	(*v1.SetArchiveRequest)(nil),    // 29: splitkv.v1.SetArchiveRequest
+	(*v1.ScatterRequest)(nil),       // 30: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 31: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 32: splitkv.v1.ListSplitsRequest
+	(*v1.Event)(nil),                // 33: splitkv.v1.Event
+	(*v1.ListEventsRequest)(nil),    // 34: splitkv.v1.ListEventsRequest
+	(*peerpb.Command)(nil),          // 35: splitkv.peer.v1.Command
+	(*v1.NodeStatus)(nil),           // 36: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 37: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 38: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	20, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
@@ -1918,52 +1947,54 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	20, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
 	22, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
 	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
-	2,  // 5: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
-	6,  // 6: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
-	4,  // 7: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	22, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	20, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
-	10, // 10: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
-	14, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
-	15, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	19, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
-	9,  // 14: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
-	12, // 15: splitkv.directory.v1.Message.sent_after:type_name -> splitkv.directory.v1.LeaderTime
-	23, // 16: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
-	11, // 17: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	20, // 18: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	24, // 19: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	25, // 20: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	13, // 21: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
-	12, // 22: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
-	0,  // 23: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 24: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	22, // 25: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	12, // 26: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
-	20, // 27: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
-	17, // 28: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	18, // 29: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	26, // 30: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	27, // 31: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	28, // 32: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	29, // 33: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	30, // 34: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	31, // 35: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
-	32, // 36: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
-	16, // 37: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	33, // 38: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
-	20, // 39: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	34, // 40: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	35, // 41: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	36, // 42: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	31, // 43: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	36, // 44: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	25, // 45: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	23, // 5: splitkv.directory.v1.Settings.archive:type_name -> splitkv.v1.ArchiveConfig
+	2,  // 6: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
+	6,  // 7: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
+	4,  // 8: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
+	22, // 9: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	20, // 10: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	10, // 11: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
+	14, // 12: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
+	15, // 13: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
+	19, // 14: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	9,  // 15: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
+	12, // 16: splitkv.directory.v1.Message.sent_after:type_name -> splitkv.directory.v1.LeaderTime
+	24, // 17: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
+	11, // 18: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
+	20, // 19: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	25, // 20: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	26, // 21: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	13, // 22: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
+	12, // 23: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
+	0,  // 24: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 25: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	22, // 26: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	12, // 27: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
+	20, // 28: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
+	17, // 29: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	18, // 30: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	27, // 31: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	28, // 32: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	29, // 33: splitkv.directory.v1.Call.set_archive:type_name -> splitkv.v1.SetArchiveRequest
+	30, // 34: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	31, // 35: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	32, // 36: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	33, // 37: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	34, // 38: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	16, // 39: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	35, // 40: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	20, // 41: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	36, // 42: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	37, // 43: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	38, // 44: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	33, // 45: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	38, // 46: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	26, // 47: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -1976,6 +2007,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Call_AllocateSplit)(nil),
 		(*Call_SetNodeState)(nil),
 		(*Call_SetAutomation)(nil),
+		(*Call_SetArchive)(nil),
 		(*Call_Scatter)(nil),
 		(*Call_PinShardId)(nil),
 		(*Call_GetCluster)(nil),

@@ -1,4 +1,4 @@
-// Package objectstoretest gives tests a bucket of the S3 server that scripts/s3-server.sh runs.
+// Package objectstoretest gives tests a store in memory, or a bucket of the S3 server that scripts/s3-server.sh runs.
 package objectstoretest
 
 import (

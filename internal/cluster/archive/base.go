@@ -1,0 +1,133 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/shard/piece"
+)
+
+const (
+	baseDirectory, pieceDirectory = "bases/", "pieces/"
+	// parallelBaseCount bases are read at once.
+	parallelBaseCount = 16
+)
+
+// BaseName identifies a shard's state at an entry with the hybrid time Time.
+type BaseName struct {
+	Time  ids.Timestamp `json:"time_micros"`
+	Shard ids.ShardID   `json:"shard_id"`
+	Index ids.Index     `json:"index"`
+}
+
+// getStem sorts by Time.
+func (n BaseName) getStem() string {
+	return fmt.Sprintf("%020d-%d-%d", int64(n.Time), n.Shard, n.Index)
+}
+
+func (n BaseName) String() string { return baseDirectory + n.getStem() + ".base" }
+
+// NamePiece returns the file of the base's piece with the given number.
+func (n BaseName) NamePiece(number int) string {
+	return fmt.Sprintf("%s%s.%d%s", pieceDirectory, n.getStem(), number, piece.FileSuffix)
+}
+
+// parseBaseName takes the file of a base or of one of its pieces.
+func parseBaseName(file string) (name BaseName, ok bool) {
+	_, err := fmt.Sscanf(file, "%d-%d-%d.", &name.Time, &name.Shard, &name.Index)
+	return name, err == nil
+}
+
+// Base is a state from which a shard's log can be replayed. Its records include no write of an intent.
+type Base struct {
+	BaseName
+	ClusterID string `json:"cluster_id"`
+	// TxnTable is for txntable.Decode.
+	TxnTable []byte `json:"txn_table"`
+	// Pieces tile the shard's range, in order.
+	Pieces []piece.Descriptor `json:"pieces"`
+}
+
+// GetRange returns the shard's range.
+func (b *Base) GetRange() keys.Range {
+	return keys.Range{Start: b.Pieces[0].Start, End: b.Pieces[len(b.Pieces)-1].End}
+}
+
+// WriteBase completes a base whose pieces have been written.
+func (a *Archive) WriteBase(ctx context.Context, base *Base) error {
+	base.ClusterID = a.ClusterID
+	data, _ := json.Marshal(base) // cannot fail
+	return a.writeChecksummed(ctx, base.String(), data)
+}
+
+func (a *Archive) decodeBase(name BaseName, data []byte) (*Base, error) {
+	base := &Base{}
+	err := json.Unmarshal(data, base)
+	if err == nil && (base.BaseName != name || base.ClusterID != a.ClusterID || len(base.Pieces) == 0) {
+		err = errors.New("it describes another base, or one of another cluster")
+	}
+	if err != nil {
+		return nil, newCorruptionError(name.String(), err)
+	}
+	return base, nil
+}
+
+// ListBases returns the bases, oldest first.
+func (a *Archive) ListBases(ctx context.Context) (names []BaseName, err error) {
+	for file, err := range a.Store.List(ctx, baseDirectory, "") {
+		if err != nil {
+			return nil, err
+		}
+		if name, _ := parseBaseName(file); name.String() == baseDirectory+file {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// Selection is a base, and the keys for which it is used.
+type Selection struct {
+	*Base
+	Ranges keys.RangeSet
+}
+
+// SelectBases gives each key of ranges the first of candidates that has it.
+func (a *Archive) SelectBases(
+	ctx context.Context, runtime env.Runtime, candidates []BaseName, ranges keys.RangeSet,
+) (selections []Selection, uncovered keys.RangeSet, err error) {
+	for names := range slices.Chunk(candidates, parallelBaseCount) {
+		bases, errs := make([]*Base, len(names)), make([]error, len(names))
+		_ = runtime.RunParallel(len(names), func(index int) error { // An error matters only if its base may be needed.
+			data, err := a.readChecksummed(ctx, names[index].String())
+			if errs[index] = err; err == nil {
+				bases[index], errs[index] = a.decodeBase(names[index], data)
+			}
+			return nil
+		})
+		for index, base := range bases {
+			if errs[index] != nil {
+				return nil, nil, errs[index]
+			}
+			if covered := ranges.Intersect(base.GetRange()); len(covered) > 0 {
+				selections, ranges = append(selections, Selection{base, covered}), ranges.Remove(base.GetRange())
+			}
+			if len(ranges) == 0 {
+				return selections, nil, nil
+			}
+		}
+	}
+	return selections, ranges, nil
+}
+
+// ListLatestFirst returns those of names, which ascend, that are at or before time.
+func ListLatestFirst(names []BaseName, time ids.Timestamp) []BaseName {
+	earlier := slices.DeleteFunc(slices.Clone(names), func(name BaseName) bool { return name.Time > time })
+	slices.Reverse(earlier)
+	return earlier
+}

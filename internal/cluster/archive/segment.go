@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
+)
+
+const logDirectory = "log/"
+
+// SegmentName identifies the file of a shard's entries (After, Through].
+type SegmentName struct {
+	Shard          ids.ShardID
+	After, Through ids.Index
+	// Time is the last hybrid time of these entries, or zero if none has one.
+	Time ids.Timestamp
+}
+
+func nameShardDirectory(shard ids.ShardID) string { return fmt.Sprintf("%s%d/", logDirectory, shard) }
+
+// String sorts a shard's segments by Through.
+func (n SegmentName) String() string {
+	return fmt.Sprintf("%s%020d-%d-%d.segment", nameShardDirectory(n.Shard), n.Through, n.After, int64(n.Time))
+}
+
+// parseSegmentName also fills in the name for a temporary file, which is not exact.
+func parseSegmentName(shard ids.ShardID, file string) (name SegmentName, isExact bool) {
+	name.Shard = shard
+	_, _ = fmt.Sscanf(file, "%d-%d-%d", &name.Through, &name.After, &name.Time) // The comparison finds any failure.
+	return name, name.String() == nameShardDirectory(shard)+file && name.After < name.Through
+}
+
+// Segment is a decoded statepb.ArchiveSegment.
+type Segment struct {
+	Commands  []statemachine.Command
+	Children  []*pb.Shard
+	ByteCount int
+}
+
+// WriteSegment uploads at least one committed entry. children must be set if the last is a cutover.
+func (a *Archive) WriteSegment(
+	ctx context.Context, shard ids.ShardID, entries []*raftpb.Entry, children []*pb.Shard,
+) (name SegmentName, byteCount int, err error) {
+	name = SegmentName{Shard: shard, After: ids.Index(entries[0].GetIndex() - 1), Through: ids.Index(entries[len(entries)-1].GetIndex())}
+	segment := &statepb.ArchiveSegment{ClusterId: a.ClusterID, ShardId: uint64(shard), AfterIndex: uint64(name.After), Children: children}
+	for _, entry := range entries {
+		command, err := statemachine.DecodeCommand(entry)
+		if err != nil {
+			return name, 0, err
+		}
+		name.Time = cmp.Or(command.Entry.HybridTime, name.Time)
+		segment.Entries = append(segment.Entries, &statepb.ArchiveSegment_Entry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
+	}
+	byteCount = segment.SizeVT()
+	data := make([]byte, byteCount, byteCount+crc32.Size)
+	_, _ = segment.MarshalToSizedBufferVT(data) // cannot fail
+	return name, byteCount, a.writeChecksummed(ctx, name.String(), data)
+}
+
+// ReadSegment fails with fs.ErrNotExist if a longer segment has replaced this one, or the retention has ended.
+func (a *Archive) ReadSegment(ctx context.Context, name SegmentName) (*Segment, error) {
+	data, err := a.readChecksummed(ctx, name.String())
+	if err != nil {
+		return nil, err
+	}
+	return a.decodeSegment(name, data)
+}
+
+func (a *Archive) decodeSegment(name SegmentName, data []byte) (*Segment, error) {
+	var stored statepb.ArchiveSegment
+	if err := stored.UnmarshalVTUnsafe(data); err != nil {
+		return nil, newCorruptionError(name.String(), err)
+	}
+	if stored.ClusterId != a.ClusterID || stored.ShardId != uint64(name.Shard) || stored.AfterIndex != uint64(name.After) ||
+		ids.Index(len(stored.Entries)) != name.Through-name.After {
+		return nil, newCorruptionError(name.String(), fmt.Sprintf("it holds %d entries after index %d of shard %d of cluster %.100q",
+			len(stored.Entries), stored.AfterIndex, stored.ShardId, stored.ClusterId))
+	}
+	segment := &Segment{Children: stored.Children, ByteCount: len(data), Commands: make([]statemachine.Command, len(stored.Entries))}
+	for position, entry := range stored.Entries {
+		logged := &raftpb.Entry{Term: &entry.Term, Index: new(stored.AfterIndex + uint64(position) + 1), Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data}
+		var err error
+		if segment.Commands[position], err = statemachine.DecodeCommand(logged); err != nil {
+			return nil, fmt.Errorf("decode entry %d of %s: %w", logged.GetIndex(), name, err)
+		}
+	}
+	return segment, nil
+}
+
+// Chain is segments that hold a shard's entries from some index through Through.
+type Chain struct {
+	Segments []SegmentName
+	Through  ids.Index
+	// Time is the last hybrid time of the entries, or zero.
+	Time ids.Timestamp
+	// AfterGap, if set, is the first segment that follows missing entries.
+	AfterGap *SegmentName
+}
+
+// ListChain follows shard's log from after, to its first missing entry or to the first segment that ends later than until.
+func (a *Archive) ListChain(ctx context.Context, shard ids.ShardID, after ids.Index, until ids.Timestamp) (Chain, error) {
+	chain := Chain{Through: after}
+	for file, err := range a.Store.List(ctx, nameShardDirectory(shard), fmt.Sprintf("%020d", after+1)) {
+		if err != nil {
+			return chain, err
+		}
+		if name, isExact := parseSegmentName(shard, file); isExact && name.After > chain.Through {
+			chain.AfterGap = cmp.Or(chain.AfterGap, &name)
+		} else if isExact {
+			if chain.addSegment(name); chain.Time > until {
+				break
+			}
+		}
+	}
+	return chain, nil
+}
+
+func (c *Chain) addSegment(name SegmentName) {
+	for len(c.Segments) > 0 && c.Segments[len(c.Segments)-1].After >= name.After {
+		c.Segments = c.Segments[:len(c.Segments)-1]
+	}
+	c.Segments, c.Through, c.Time, c.AfterGap = append(c.Segments, name), name.Through, cmp.Or(name.Time, c.Time), nil
+}

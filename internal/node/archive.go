@@ -1,0 +1,83 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/archiver"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
+)
+
+// Uploads may take one archiveMemoryDivisor-th of the memory, in the part of the budget that has no pool.
+const archiveMemoryDivisor = 24
+
+func (n *Node) newArchiver(clusterID string) *archiver.Archiver {
+	return archiver.New(archiver.Options{
+		Runtime: n.shared.Runtime, Logger: n.shared.Logger, Host: archiverHost{n}, ClusterID: clusterID, OpenStore: n.options.OpenObjectStore,
+		MemoryBytes: n.shared.Budget.Limits.MemoryBytes / archiveMemoryDivisor,
+	})
+}
+
+// GetArchiveStatus returns nil unless an archive runs.
+func (n *Node) GetArchiveStatus() *pb.NodeArchiveStatus { return n.archiver.GetStatus() }
+
+// GetHybridTime returns the time that a response carries, or zero.
+func (n *Node) GetHybridTime() ids.Timestamp { return n.shared.Peers.GetHybridTime() }
+
+// ObserveClientTime takes the hybrid time that a client's requests carry, or zero.
+func (n *Node) ObserveClientTime(hybridTime ids.Timestamp) {
+	n.shared.Peers.ObserveClientTime(hybridTime)
+}
+
+type archiverHost struct{ *Node }
+
+func (h archiverHost) GetConfig() *pb.ArchiveConfig { return h.directory.GetArchive() }
+
+func (h archiverHost) ListShards() []ids.ShardID {
+	return slices.DeleteFunc(slices.Clone(h.shared.Catalog.Shards()), func(shard ids.ShardID) bool {
+		return shard == ids.SystemShard || h.replicas.get(shard) == nil && h.shared.Catalog.Get(shard).GetRetainedLog().GetArchive() == nil
+	})
+}
+
+func (h archiverHost) IsLeader(shard ids.ShardID) bool {
+	r := h.replicas.get(shard)
+	return r != nil && r.View().IsLeader && !r.View().IsFrozen
+}
+
+func (h archiverHost) ReadLog(shard ids.ShardID, visit func(archiver.Log)) {
+	entries, record := h.shared.Log.Group(shard), h.shared.Catalog.Get(shard)
+	if r := h.replicas.get(shard); r != nil {
+		r.ReadApplied(func(applied statemachine.Applied, isLeader bool) {
+			h.shared.Runtime.Go(func() {
+				visit(archiver.Log{
+					Shard: applied.Shard, Position: applied.Archive, Through: applied.GetLastEffectiveIndex(),
+					Children: applied.ListChildren(), IsLeader: isLeader, IsFinal: applied.IsFrozen(), Entries: entries,
+				})
+			})
+		})
+	} else if retained := record.GetRetainedLog(); retained != nil {
+		h.shared.Runtime.Go(func() {
+			visit(archiver.Log{
+				Shard: record.Shard, Position: retained.Archive, Through: ids.Index(retained.ThroughIndex), Children: retained.Children,
+				IsFinal: true, Entries: entries,
+			})
+		})
+	}
+}
+
+func (h archiverHost) LogPosition(shard ids.ShardID, position *pb.ArchivePosition) {
+	if r := h.replicas.get(shard); r != nil {
+		r.LogArchivePosition(position)
+	}
+}
+
+func (h archiverHost) ReadShard(shard ids.ShardID, done func(*kv.ShardReader, error)) {
+	if r := h.replicas.get(shard); r != nil {
+		r.ReadShard(done)
+	} else {
+		done(nil, fmt.Errorf("the node has no replica of shard %d", shard))
+	}
+}

@@ -1,0 +1,375 @@
+// Package archiver is a node's part in the continuous backup.
+//
+// Each leader uploads its shard's new entries, and then logs how far it has come. That entry releases the
+// replicas' holds on the log, and its own timestamp shows the archive that an idle shard is current. Entries that no
+// leader has, after a split or a move, are uploaded by whichever node still has them. Leaders also write the bases.
+//
+// No request waits for any of this. While the store fails, the log is held up to the node's limits. What is lost
+// beyond those is a gap, after which the shard gets a new base.
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/kv"
+)
+
+const (
+	// TickInterval is the period of Archiver.Tick.
+	TickInterval = 250 * time.Millisecond
+	// uploadInterval separates a shard's segments.
+	uploadInterval = 2 * time.Second
+	// maxUploadCount shards use the store at once.
+	maxUploadCount = 16
+	// uploadTimeout bounds one step of a shard, so that a silent connection is replaced.
+	uploadTimeout = 30 * time.Second
+	// A failure stays in the status for errorLifetime, and one is logged in each errorLogInterval.
+	errorLifetime, errorLogInterval = 5 * uploadInterval, time.Minute
+)
+
+// Log is a node's log of one shard, as of an applied entry.
+type Log struct {
+	Shard *pb.Shard
+	// Position is nil if the shard is not archived.
+	Position *pb.ArchivePosition
+	Through  ids.Index
+	// Children is set if Through is a cutover.
+	Children []*pb.Shard
+	// IsFinal means that this log will not grow.
+	IsLeader, IsFinal bool
+	Entries           interface {
+		FirstIndex() (uint64, error)
+		Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+	}
+}
+
+// Host is the archiver's view of its node. No method blocks.
+type Host interface {
+	GetConfig() *pb.ArchiveConfig
+	ReadClusterTime() (now ids.Timestamp, isConfirmed bool)
+	// ListShards returns, in order, the user shards of which the node has a log.
+	ListShards() []ids.ShardID
+	IsLeader(ids.ShardID) bool
+	// ReadLog calls visit at most once, from another task.
+	ReadLog(shard ids.ShardID, visit func(Log))
+	// LogPosition tries to replace a shard's position.
+	LogPosition(shard ids.ShardID, position *pb.ArchivePosition)
+	// ReadShard opens a snapshot of a shard that the node leads.
+	ReadShard(shard ids.ShardID, done func(*kv.ShardReader, error))
+	IsDiskLow() bool
+}
+
+// Options configures an Archiver.
+type Options struct {
+	Runtime   env.Runtime
+	Logger    *slog.Logger
+	Host      Host
+	ClusterID string
+	OpenStore func(location string) (objectstore.Store, error)
+	// MemoryBytes bounds the segments of all running uploads.
+	MemoryBytes int64
+}
+
+// Archiver is safe for concurrent use.
+type Archiver struct {
+	Options
+	yielder       *env.Yielder
+	uploadedBytes atomic.Int64
+
+	// mu is never held while the store is used.
+	mu sync.Mutex
+	// session is nil until a configuration is known.
+	session                    *session
+	isClosed                   bool
+	lastError                  error
+	errorTime, nextErrorLogged time.Duration
+}
+
+// session is the state for one ArchiveConfig.Id. Archiver.mu guards it.
+type session struct {
+	config *pb.ArchiveConfig
+	ctx    context.Context
+	cancel context.CancelFunc
+	shards map[ids.ShardID]*shardTask
+
+	// archive is nil unless the latest check has found this cluster's header. A volume that is not mounted has none.
+	archive                      *archive.Archive
+	store                        objectstore.Store
+	headerCheck, base, retention schedule
+	// cancelRevokedBase is nil unless a base holds a snapshot.
+	cancelRevokedBase func()
+	uploadCount       int
+	waitingUploads    []func()
+}
+
+// schedule is the state of a task that repeats.
+type schedule struct {
+	isRunning bool
+	nextTime  time.Duration
+}
+
+func (s *schedule) isDue(now time.Duration) bool { return !s.isRunning && now >= s.nextTime }
+
+type shardTask struct {
+	schedule
+	// log is the latest reading, and wasLeader the role at the last tick.
+	log       Log
+	wasLeader bool
+	// finishedBase is the last that this node has written.
+	finishedBase archive.BaseName
+	nextBaseTime time.Duration
+	// uploader is a copy while a step runs.
+	uploader uploader
+}
+
+// New returns an Archiver that does nothing between calls of Tick, unless an archive runs.
+func New(options Options) *Archiver {
+	return &Archiver{Options: options, yielder: options.Runtime.NewYielder()}
+}
+
+// Close cancels all tasks. It does not wait for them, because a file system can block for ever.
+func (a *Archiver) Close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.isClosed = true; a.session != nil {
+		a.session.cancel()
+	}
+}
+
+// Tick starts the tasks that are due.
+func (a *Archiver) Tick() {
+	config := a.Host.GetConfig()
+	if config == nil {
+		return
+	}
+	shards, now := a.Host.ListShards(), a.Runtime.Elapsed()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.isClosed {
+		return
+	}
+	s := a.updateSessionLocked(config)
+	maps.DeleteFunc(s.shards, func(id ids.ShardID, _ *shardTask) bool {
+		_, isFound := slices.BinarySearch(shards, id)
+		return !isFound
+	})
+	for _, id := range shards {
+		if s.shards[id] == nil {
+			s.shards[id] = &shardTask{}
+		}
+		task, isLeader := s.shards[id], a.Host.IsLeader(id)
+		if task.isDue(now) || !task.isRunning && isLeader != task.wasLeader {
+			task.nextTime, task.wasLeader = now+uploadInterval-TickInterval/2, isLeader
+			a.Host.ReadLog(id, func(log Log) { a.receiveLog(s, task, log) })
+		}
+	}
+	if config.IsRunning() {
+		a.checkHeaderLocked(s)
+		a.startBaseLocked(s)
+		a.startRetentionLocked(s)
+	}
+}
+
+func (a *Archiver) updateSessionLocked(config *pb.ArchiveConfig) *session {
+	if a.session == nil || a.session.config.Id != config.Id {
+		if a.session != nil {
+			a.session.cancel()
+		}
+		a.session, a.lastError = &session{shards: map[ids.ShardID]*shardTask{}}, nil
+		a.uploadedBytes.Store(0)
+		a.session.ctx, a.session.cancel = context.WithCancel(context.Background())
+	}
+	if a.session.config.GetRetentionSeconds() != config.RetentionSeconds {
+		a.session.retention.nextTime = 0
+	}
+	a.session.config = config
+	return a.session
+}
+
+// runTaskLocked runs work without the mutex, and then finish with it.
+func (a *Archiver) runTaskLocked(s *session, task *schedule, timeout time.Duration, work func(context.Context) error, finish func(error)) {
+	task.isRunning = true
+	a.Runtime.Go(func() {
+		ctx, cancel := context.WithCancelCause(s.ctx)
+		stopTimer := a.Runtime.After(timeout, func() { cancel(fmt.Errorf("the archive's store did not finish within %v", timeout)) })
+		err := work(ctx)
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		stopTimer()
+		cancel(nil)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if task.isRunning = false; s.ctx.Err() == nil {
+			a.recordErrorLocked(err)
+			finish(err)
+		}
+	})
+}
+
+func (a *Archiver) recordErrorLocked(err error) {
+	if err == nil || errors.Is(err, errBaseRevoked) {
+		return
+	}
+	if a.lastError, a.errorTime = err, a.Runtime.Elapsed(); a.errorTime >= a.nextErrorLogged {
+		a.nextErrorLogged = a.errorTime + errorLogInterval
+		a.Logger.Warn("cannot update the archive", "error", err)
+	}
+}
+
+func (a *Archiver) checkHeaderLocked(s *session) {
+	if !s.headerCheck.isDue(a.Runtime.Elapsed()) {
+		return
+	}
+	var opened *archive.Archive
+	store, location := s.store, s.config.Location
+	a.runTaskLocked(s, &s.headerCheck, uploadTimeout, func(ctx context.Context) (err error) {
+		if store == nil {
+			if store, err = a.OpenStore(location); err != nil {
+				return err
+			}
+		}
+		if opened, err = archive.Open(ctx, store); err != nil {
+			return fmt.Errorf("open the archive in %s: %w", location, err)
+		} else if opened.ClusterID != a.ClusterID {
+			return fmt.Errorf("%s holds the archive of cluster %s", location, opened.ClusterID)
+		}
+		return nil
+	}, func(err error) {
+		if s.store, s.archive, s.headerCheck.nextTime = store, opened, a.Runtime.Elapsed()+uploadInterval; err != nil {
+			s.archive = nil
+		}
+	})
+}
+
+func (a *Archiver) receiveLog(s *session, task *shardTask, log Log) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	hasObsoletePosition := log.Position != nil && log.Position.ArchiveId < s.config.Id
+	if hasObsoletePosition {
+		log.Position = nil
+	}
+	switch task.log = log; {
+	case s.ctx.Err() != nil, task.isRunning, log.Position.GetArchiveId() > s.config.Id: // This node's configuration lags.
+	case log.Position == nil && log.IsLeader && s.config.IsRunning():
+		// The entries after this command have timestamps, which a base needs.
+		a.Host.LogPosition(log.Shard.ShardID(), &pb.ArchivePosition{ArchiveId: s.config.Id, Index: uint64(log.Through), SinceIndex: uint64(log.Through)})
+		task.nextTime = 0
+	case hasObsoletePosition && log.IsLeader:
+		a.Host.LogPosition(log.Shard.ShardID(), &pb.ArchivePosition{})
+	case log.Position != nil && s.archive != nil:
+		task.isRunning = true
+		s.waitingUploads = append(s.waitingUploads, func() { a.startStepLocked(s, task) })
+		a.startWaitingUploadLocked(s)
+	}
+}
+
+func (a *Archiver) startWaitingUploadLocked(s *session) {
+	for len(s.waitingUploads) > 0 && s.uploadCount < maxUploadCount {
+		start := s.waitingUploads[0]
+		s.waitingUploads = s.waitingUploads[1:]
+		start()
+	}
+}
+
+func (a *Archiver) startStepLocked(s *session, task *shardTask) {
+	if s.archive == nil {
+		task.isRunning = false
+		return
+	}
+	s.uploadCount++
+	current := &step{
+		uploader: task.uploader, Log: task.log, archive: s.archive, logger: a.Logger, now: a.Runtime.Elapsed(),
+		maxSegmentBytes: min(a.MemoryBytes/(2*maxUploadCount), maxSegmentBytes),
+	}
+	a.runTaskLocked(s, &task.schedule, uploadTimeout, current.run, func(error) {
+		task.uploader = current.uploader
+		a.uploadedBytes.Add(int64(current.uploadedBytes))
+		if current.IsLeader {
+			task.log.Position = current.finishPosition(task.finishedBase)
+			a.Host.LogPosition(current.Shard.ShardID(), task.log.Position)
+		}
+		if current.hasBacklog {
+			a.Host.ReadLog(current.Shard.ShardID(), func(log Log) { a.receiveLog(s, task, log) })
+		} else if current.isWaiting {
+			task.nextTime = min(task.nextTime, current.now+uploadInterval/2-TickInterval/2)
+		}
+		s.uploadCount--
+		a.startWaitingUploadLocked(s)
+	})
+}
+
+// listLeaders returns, in order, the tasks of the shards that the node leads.
+func (s *session) listLeaders() (tasks []*shardTask) {
+	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
+		if task := s.shards[id]; task.wasLeader && task.log.IsLeader {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+// startRetentionLocked makes the leader of the first shard delete expired files.
+func (a *Archiver) startRetentionLocked(s *session) {
+	const maxInterval, timeout = time.Hour, 6 * time.Hour
+	now, isConfirmed := a.Host.ReadClusterTime()
+	if s.archive == nil || !isConfirmed || !s.retention.isDue(a.Runtime.Elapsed()) ||
+		!slices.ContainsFunc(s.listLeaders(), func(task *shardTask) bool { return len(task.log.Shard.Start) == 0 }) {
+		return
+	}
+	opened, retention := s.archive, time.Duration(s.config.RetentionSeconds)*time.Second
+	a.runTaskLocked(s, &s.retention, timeout, func(ctx context.Context) error {
+		return opened.DeleteExpired(ctx, a.Runtime, now.Add(-retention))
+	}, func(error) { s.retention.nextTime = a.Runtime.Elapsed() + min(retention/4, maxInterval) })
+}
+
+// GetArchivedIndex returns the index through which the archive needs nothing of a final log with the given position.
+func (a *Archiver) GetArchivedIndex(shard ids.ShardID, position *pb.ArchivePosition) ids.Index {
+	if position == nil || position.ArchiveId < a.Host.GetConfig().GetId() {
+		return math.MaxUint64
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.session == nil || a.session.shards[shard] == nil {
+		return position.GetCompleteIndex(shard)
+	}
+	return max(position.GetCompleteIndex(shard), a.session.shards[shard].uploader.filledIndex)
+}
+
+// GetStatus returns nil unless an archive runs.
+func (a *Archiver) GetStatus() *pb.NodeArchiveStatus {
+	now, _ := a.Host.ReadClusterTime()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.session == nil || !a.session.config.IsRunning() {
+		return nil
+	}
+	status := &pb.NodeArchiveStatus{ArchiveId: a.session.config.Id, UploadedBytes: uint64(a.uploadedBytes.Load())}
+	if a.lastError != nil && (a.session.archive == nil || a.Runtime.Elapsed()-a.errorTime < errorLifetime) {
+		status.Error = a.lastError.Error()
+	}
+	for _, task := range a.session.listLeaders() {
+		shard, position := task.log.Shard, task.log.Position
+		status.Shards = append(status.Shards, &pb.NodeArchiveStatus_Shard{Id: shard.Id, Start: shard.Start, End: shard.End, Position: position})
+		// An archive's ID is the time of its start.
+		status.LagSeconds = max(status.LagSeconds, now.Sub(ids.Timestamp(cmp.Or(position.GetRestorableTimeMicros(), int64(status.ArchiveId)))).Abs().Seconds())
+	}
+	return status
+}

@@ -1,0 +1,123 @@
+package pointintime
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+// A commit's hybrid time is at least that of its prepares, and at most that of its releases. So an intent that
+// exists at a time has committed by then exactly if its home has logged the decision, or has it in its base.
+
+// recentIntentAge exceeds the life of nearly every intent. The decision of a younger one is sought only in that much log.
+const recentIntentAge = 10 * time.Second
+
+// txnHistory is a lineage's locks and decisions during a replay.
+type txnHistory struct {
+	applied *txntable.Applied
+	// recent has the attempts that prepared within recentIntentAge of the replay's end.
+	recent map[intentKey]bool
+}
+
+type intentKey struct {
+	id  pb.TxnAttemptID
+	key string
+}
+
+func getIntentKey(intent *statepb.TxnIntent) intentKey {
+	return intentKey{intent.Attempt.ID(), string(intent.Locks[0].Key)}
+}
+
+func newTxnHistory(table *txntable.Table) *txnHistory {
+	return &txnHistory{txntable.NewApplied(table), map[intentKey]bool{}}
+}
+
+func (h *txnHistory) applyCommand(command *statemachine.Command, age time.Duration) error {
+	if err := h.applied.ApplyEntry(command.Entry.TxnChanges, command.ID.Index, func() error { return nil }); err != nil || age > recentIntentAge {
+		return err
+	}
+	return visitTxnChanges(command.Entry.TxnChanges, func(change *statepb.TxnChange) {
+		if change.Intent != nil {
+			h.recent[getIntentKey(change.Intent)] = true
+		}
+	})
+}
+
+func visitTxnChanges(encoded []byte, visit func(*statepb.TxnChange)) error {
+	var decoded statepb.TxnChanges
+	err := decoded.UnmarshalVTUnsafe(encoded)
+	for index := 0; err == nil && index < len(decoded.Changes); index++ {
+		visit(decoded.Changes[index])
+	}
+	return err
+}
+
+// pendingIntents are those that a state's keys have at its time.
+type pendingIntents struct {
+	table txntable.Table
+	homes keys.RangeSet
+	// No intent's prepare is earlier than preparedAfter.
+	preparedAfter ids.Timestamp
+	// commitVersions has zero for an attempt that had not committed.
+	commitVersions map[pb.TxnAttemptID]uint64
+}
+
+func (p *pendingIntents) addIntents(history *txnHistory, ranges keys.RangeSet, at ids.Timestamp) {
+	for intent := range history.applied.GetTable().Intents {
+		if !slices.ContainsFunc(intent.Locks, func(lock *statepb.TxnLock) bool {
+			return lock.Mode != statepb.TxnLock_MODE_SHARED && ranges.Contains(lock.Key)
+		}) {
+			continue
+		}
+		p.table.ApplyChange(&statepb.TxnChange{Intent: intent})
+		p.homes = p.homes.Add(keys.Range{Start: intent.Attempt.Home, End: keys.Successor(intent.Attempt.Home)})
+		if p.preparedAfter = min(p.preparedAfter, at.Add(-recentIntentAge)); !history.recent[getIntentKey(intent)] {
+			p.preparedAfter = 0
+		}
+	}
+}
+
+func (p *pendingIntents) findCommits(ctx context.Context, reader *reader, at ids.Timestamp) error {
+	if len(p.homes) == 0 {
+		return nil
+	}
+	p.commitVersions = map[pb.TxnAttemptID]uint64{}
+	for intent := range p.table.Intents {
+		p.commitVersions[intent.Attempt.ID()] = 0
+	}
+	var mutex sync.Mutex
+	addDecision := func(change *statepb.TxnChange) {
+		if decision := change.Decision; decision.GetCommitVersion() != 0 && decision.Attempt != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if _, isPending := p.commitVersions[decision.Attempt.ID()]; isPending {
+				p.commitVersions[decision.Attempt.ID()] = decision.CommitVersion
+			}
+		}
+	}
+	search := &traversal{reader: reader, from: p.preparedAfter, until: at, visitEnd: reader.refuseEnd}
+	search.visit = func(_ position, command *statemachine.Command) error {
+		return visitTxnChanges(command.Entry.TxnChanges, addDecision)
+	}
+	selections, err := reader.selectBases(ctx, p.homes, at)
+	if err == nil {
+		err = visitInParallel(ctx, selections, func(ctx context.Context, base archive.Selection) error {
+			return cmp.Or(visitTxnChanges(base.TxnTable, addDecision), search.traverseFromBase(ctx, base))
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("find the decisions of unfinished transactions: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package pointintime
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/shard/piece"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
+)
+
+const (
+	// prefetchCount segments of a shard are read at once.
+	prefetchCount = 8
+	// maxRelistCount bounds how often a shard's segments may be replaced between their listing and their read.
+	maxRelistCount = 8
+
+	endOfTime ids.Timestamp = math.MaxInt64
+)
+
+// ErrNotArchived means that a time is outside the interval that the archive covers.
+var ErrNotArchived = errors.New("the time is not in the archive")
+
+// ErrGap means that a file is missing, or that the nodes had to drop entries that they could not upload.
+var ErrGap = fmt.Errorf("%w: the archive has a gap", piece.ErrCorrupt)
+
+// FormatTime returns what --as-of accepts.
+func FormatTime(micros ids.Timestamp) string {
+	return time.UnixMicro(int64(micros)).UTC().Format(time.RFC3339Nano)
+}
+
+// reader follows the logs of an archive from its bases.
+type reader struct {
+	*archive.Archive
+	baseNames []archive.BaseName
+}
+
+func newReader(ctx context.Context, source *archive.Archive) (*reader, error) {
+	names, err := source.ListBases(ctx)
+	return &reader{source, names}, err
+}
+
+func (r *reader) selectBases(ctx context.Context, ranges keys.RangeSet, at ids.Timestamp) ([]archive.Selection, error) {
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	earlier := archive.ListLatestFirst(r.baseNames, at)
+	selections, uncovered, err := r.SelectBases(ctx, runtime, earlier, ranges)
+	if err != nil || len(uncovered) == 0 {
+		return selections, err
+	}
+	later, absent, err := r.SelectBases(ctx, runtime, r.baseNames[len(earlier):], uncovered)
+	if err != nil {
+		return nil, err
+	} else if len(absent) > 0 {
+		return nil, fmt.Errorf("%w: keys %v have no base", ErrNotArchived, absent[0])
+	}
+	last := later[len(later)-1]
+	return nil, fmt.Errorf("%w: keys %v can be restored only from %s on", ErrNotArchived, last.Ranges[0], FormatTime(last.Time))
+}
+
+// position is an entry of a shard, and the keys that follow it from there.
+type position struct {
+	shard  *pb.Shard
+	ranges keys.RangeSet
+	index  ids.Index
+	time   ids.Timestamp
+}
+
+// traversal visits a lineage's entries, a parent's before its children's.
+type traversal struct {
+	*reader
+	// Entries before from may be skipped. Each log is left at its first entry after until.
+	from, until ids.Timestamp
+	visit       func(position, *statemachine.Command) error
+	// visitEnd receives the last entry of each log that ends before that.
+	visitEnd   func(context.Context, position) error
+	countBytes func(byteCount int)
+}
+
+// refuseEnd returns why the keys of last cannot be restored to a later time.
+func (r *reader) refuseEnd(ctx context.Context, last position) error {
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	later, _, err := r.SelectBases(ctx, runtime, r.baseNames[len(archive.ListLatestFirst(r.baseNames, last.time)):], last.ranges)
+	if err != nil {
+		return err
+	} else if len(later) > 0 && later[0].Shard != last.shard.ShardID() { // A shard's own base can be ahead of its log.
+		return fmt.Errorf("%w between %s and %s for keys %v", ErrGap, FormatTime(last.time), FormatTime(later[0].Time), later[0].Ranges[0])
+	}
+	return fmt.Errorf("%w: the log of keys %v ends at %s", ErrNotArchived, last.shard.Range(), FormatTime(last.time))
+}
+
+func (t *traversal) traverseFromBase(ctx context.Context, base archive.Selection) error {
+	shard := &pb.Shard{Id: uint64(base.Shard), Start: base.GetRange().Start, End: base.GetRange().End}
+	return t.traverseShard(ctx, position{shard, base.Ranges, base.Index, base.Time})
+}
+
+func (t *traversal) traverseShard(ctx context.Context, at position) error {
+	for relistCount := 0; ; relistCount++ {
+		chain, err := t.ListChain(ctx, at.shard.ShardID(), at.index, t.until)
+		if err != nil {
+			return err
+		}
+		for ; len(chain.Segments) > 1 && chain.Segments[0].Time < t.from; chain.Segments = chain.Segments[1:] {
+			at.index, at.time = chain.Segments[0].Through, cmp.Or(chain.Segments[0].Time, at.time)
+		}
+		children, err := t.traverseSegments(ctx, &at, chain.Segments)
+		switch {
+		case errors.Is(err, errSegmentAbsent) && relistCount < maxRelistCount:
+			continue
+		case err != nil, at.time > t.until:
+			return err
+		case chain.AfterGap != nil:
+			return fmt.Errorf("%w between %s and %s for keys %v: entries %d to %d of shard %d are missing", ErrGap,
+				FormatTime(at.time), FormatTime(chain.AfterGap.Time), at.shard.Range(), at.index+1, chain.AfterGap.After, at.shard.Id)
+		case len(children) == 0:
+			return t.visitEnd(ctx, at)
+		}
+		for _, child := range children {
+			if ranges := at.ranges.Intersect(child.Range()); len(ranges) > 0 && err == nil {
+				err = t.traverseShard(ctx, position{child, ranges, at.index, at.time})
+			}
+		}
+		return err
+	}
+}
+
+var errSegmentAbsent = fmt.Errorf("%w: a segment has disappeared", piece.ErrCorrupt)
+
+// traverseSegments returns the children of the last segment.
+func (t *traversal) traverseSegments(ctx context.Context, at *position, names []archive.SegmentName) (children []*pb.Shard, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		*archive.Segment
+		err error
+	}
+	var reads []chan result
+	for ; len(names)+len(reads) > 0; reads = reads[1:] {
+		for ; len(names) > 0 && len(reads) < prefetchCount; names = names[1:] {
+			name, read := names[0], make(chan result, 1)
+			go func() {
+				segment, err := t.ReadSegment(ctx, name)
+				read <- result{segment, cmp.Or(ctx.Err(), err)}
+			}()
+			reads = append(reads, read)
+		}
+		segment := <-reads[0]
+		if errors.Is(segment.err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %s", errSegmentAbsent, segment.err.Error())
+		} else if segment.err != nil {
+			return nil, segment.err
+		}
+		if children = segment.Children; t.countBytes != nil {
+			t.countBytes(segment.ByteCount)
+		}
+		if err := t.visitCommands(at, segment.Commands); err != nil || at.time > t.until {
+			return nil, err
+		}
+	}
+	return children, nil
+}
+
+func (t *traversal) visitCommands(at *position, commands []statemachine.Command) error {
+	for index := range commands {
+		command := &commands[index]
+		if command.ID.Index <= at.index {
+			continue
+		}
+		if at.index, at.time = command.ID.Index, cmp.Or(command.Entry.HybridTime, at.time); at.time > t.until {
+			break
+		}
+		if at.time < t.from {
+			continue
+		}
+		if err := t.visit(*at, command); err != nil {
+			return fmt.Errorf("entry %d of shard %d: %w", at.index, at.shard.Id, err)
+		}
+	}
+	return nil
+}
+
+// findLatestTime returns the latest time that the logs of all of ranges have passed.
+func (r *reader) findLatestTime(ctx context.Context, ranges keys.RangeSet) (ids.Timestamp, error) {
+	selections, err := r.selectBases(ctx, ranges, endOfTime)
+	if err != nil {
+		return 0, err
+	}
+	var mutex sync.Mutex
+	end := endOfTime
+	search := &traversal{reader: r, from: endOfTime, until: endOfTime, visitEnd: func(_ context.Context, last position) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		end = min(end, last.time)
+		return nil
+	}}
+	err = visitInParallel(ctx, selections, search.traverseFromBase)
+	return end - 1, err
+}
+
+func visitInParallel(ctx context.Context, selections []archive.Selection, visit func(context.Context, archive.Selection) error) error {
+	const parallelShardCount = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelShardCount)
+	for _, selection := range selections {
+		group.Go(func() error { return visit(ctx, selection) })
+	}
+	return group.Wait()
+}
