@@ -35,7 +35,7 @@ type archivedCluster struct {
 
 func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
 	store, configure := &objectstoretest.MemoryStore{}, options.Configure
-	options.InitialVersion, options.Log = max(ids.MaxClusterVersion, ids.ClusterVersion(ids.FeatureArchive)), getLogWriter()
+	options.InitialVersion, options.Log = ids.MaxClusterVersion, getLogWriter()
 	options.Configure = func(options *node.Options) {
 		options.OpenObjectStore = func(string) (objectstore.Store, error) { return store, nil }
 		if options.Config.LogHoldBytes = 1 << 30; configure != nil {

@@ -34,7 +34,7 @@ const (
 	FeatureWatch = Feature(ClusterVersion3)
 
 	// FeatureArchive allows the continuous backup: its setting, the shards' positions and the timestamps of entries.
-	FeatureArchive = Feature(DevelopmentClusterVersion)
+	FeatureArchive = Feature(ClusterVersion3)
 
 	// FeatureFollowerReads allows a follower to ask its leader for a read index.
 	FeatureFollowerReads = Feature(DevelopmentClusterVersion)

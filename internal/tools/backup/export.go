@@ -17,18 +17,15 @@ import (
 // Export writes the records of span to output as JSON Lines, in key order. Like
 // any scan, it is not one snapshot.
 func Export(ctx context.Context, store Store, span keys.Range, output io.Writer, progress *Progress) error {
-	group, ctx := errgroup.WithContext(ctx)
-	pages := make(chan []client.Record, 1) // One page is read while another is encoded.
-	readPage := func(position partitionread.Position, _ int) ([]client.Record, partitionread.Position, error) {
-		var page client.Page
-		err := repeatWhileOverloaded(ctx, func() (err error) {
-			page, err = store.ScanSnapshotPage(ctx, position.Start, string(span.End), position.Cursor, pb.MaxScanLimit)
-			return err
-		})
-		return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
-	}
-	group.Go(func() error {
-		defer close(pages)
+	return exportPages(ctx, output, progress, func(ctx context.Context, pages chan<- []client.Record) error {
+		readPage := func(position partitionread.Position, _ int) ([]client.Record, partitionread.Position, error) {
+			var page client.Page
+			err := repeatWhileOverloaded(ctx, func() (err error) {
+				page, err = store.ScanSnapshotPage(ctx, position.Start, string(span.End), position.Cursor, pb.MaxScanLimit)
+				return err
+			})
+			return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
+		}
 		for position := (partitionread.Position{Start: string(span.Start)}); ; {
 			records, next, err := partitionread.JoinPages(position, 0, readPage)
 			if err == nil {
@@ -38,6 +35,16 @@ func Export(ctx context.Context, store Store, span keys.Range, output io.Writer,
 				return err
 			}
 		}
+	})
+}
+
+// exportPages encodes one page while readPages reads the next.
+func exportPages(ctx context.Context, output io.Writer, progress *Progress, readPages func(context.Context, chan<- []client.Record) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan []client.Record, 1)
+	group.Go(func() error {
+		defer close(pages)
+		return readPages(ctx, pages)
 	})
 	group.Go(func() error {
 		buffered := bufio.NewWriterSize(output, 1<<20)

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/finchline/splitkv/internal/cluster/archive"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
@@ -90,6 +91,9 @@ func writeManifest(ctx context.Context, store objectstore.Store, manifest *Manif
 func readManifest(ctx context.Context, store objectstore.Store) (*Manifest, error) {
 	data, err := objectstore.ReadObject(ctx, store, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, statErr := store.Stat(ctx, archive.HeaderName); statErr == nil {
+			return nil, fmt.Errorf("%w: %s holds an archive, which needs --as-of TIME or --as-of latest", objectstore.ErrInvalidLocation, store)
+		}
 		return nil, fmt.Errorf("%s holds no finished backup: %w", store, err)
 	} else if err != nil {
 		return nil, err

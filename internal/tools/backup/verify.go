@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/piece"
+	"github.com/finchline/splitkv/internal/tools/pointintime"
 )
 
 const (
@@ -38,6 +39,8 @@ type Verified struct {
 	// sections are in key order.
 	sections []*section
 	readers  *NodeReaders
+	// replayed is set if the backup is a state of an archive.
+	replayed *pointintime.State
 }
 
 // section is a part of a backup that can be read alone.

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
@@ -99,16 +100,29 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Restore a backup into an empty cluster",
 		Long: `Verify the backup in DIRECTORY, then write it into an empty cluster with any
-number of nodes and shards. It never replaces a record, or recreates a deleted one.`,
+number of nodes and shards. It never replaces a record, or recreates a deleted one.
+DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the time.`,
 		Args: cobra.ExactArgs(1),
 	}
 	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
 	resume := command.Flags().Bool("resume", false, "accept a cluster that holds part of this backup, and write the rest")
+	addAsOfFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
+		readOptions, err := parseReadOptions(command)
+		if err != nil {
+			return err
+		}
 		var verified *backup.Verified
+		defer func() { verified.Close() }()
 		readers := &backup.NodeReaders{}
 		verify := func(progress *backup.Progress) (err error) {
+			if readOptions.AsOf != nil {
+				if verified, err = openBackup(command, arguments[0], readOptions, keys.RangeSet{{}}, progress); err != nil {
+					return err
+				}
+				return verified.VerifyPieces(ctx, progress)
+			}
 			if verified, err = backup.VerifyWithNodes(ctx, arguments[0], readers, progress); err != nil {
 				return err
 			}

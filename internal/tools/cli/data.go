@@ -14,7 +14,8 @@ func newDataCommands(options *globalOptions) []*cobra.Command {
 		newGetCommand(options), newScanCommand(options), newWatchCommand(options),
 		newPutCommand(options), newDeleteCommand(options), newIncrCommand(options),
 		newTTLCommand(options), newTxnCommand(options),
-		newImportCommand(options), newExportCommand(options), newBackupCommand(options), newRestoreCommand(options),
+		newImportCommand(options), newExportCommand(options), newBackupCommand(options), newArchiveCommand(options),
+		newRestoreCommand(options),
 	}
 }
 

@@ -12,19 +12,28 @@ func newExportCommand(options *globalOptions) *cobra.Command {
 		Use:   "export [FILE]",
 		Short: "Write records as JSON Lines",
 		Long: `Write records in key order to a new FILE or to standard output, in the format
-that import reads. An export is not a snapshot; a backup is.`,
+that import reads. An export of a cluster is not a snapshot. With --from-backup, it
+reads a backup, or an archive --as-of a time, and needs no cluster.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)
 	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue at its last partition")
+	location := command.Flags().String("from-backup", "", "read this backup or archive, a directory or s3://BUCKET/PREFIX, in place of a cluster")
+	addAsOfFlags(command)
+	command.MarkFlagsMutuallyExclusive("from-backup", "resume")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if *resume && path == "-" {
 			return newUsageError("--resume needs a FILE")
 		}
 		span, err := selection.parseRange()
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case command.Flags().Changed("from-backup"):
+			return options.exportFromBackup(command, *location, span, path)
+		case command.Flags().Changed("as-of"):
+			return newUsageError("--as-of needs --from-backup")
 		}
 		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
 			summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {

@@ -104,9 +104,10 @@ func (s *changeStore) newWriter() *changeWriter {
 var recordSpan = keys.Range{}.RecordSpan()
 
 // applyEffects keeps the effects on ranges.
-func (w *changeWriter) applyEffects(effects []byte, ranges keys.RangeSet) error {
+func (w *changeWriter) applyEffects(effects []byte, ranges keys.RangeSet) (rowCount int, _ error) {
 	var deleteErr error
 	err := storage.RangeEffects(effects, func(storeKey, row []byte) {
+		rowCount++
 		key := keys.UserKey(storeKey)
 		if !recordSpan.Contains(storeKey) {
 			key, _ = keys.DecodeIdempotencyKey(storeKey)
@@ -122,9 +123,9 @@ func (w *changeWriter) applyEffects(effects []byte, ranges keys.RangeSet) error 
 		}
 	})
 	if err = cmp.Or(err, deleteErr); err == nil && w.byteCount >= batchBytes {
-		return w.flush()
+		err = w.flush()
 	}
-	return err
+	return rowCount, err
 }
 
 func (w *changeWriter) flush() error {

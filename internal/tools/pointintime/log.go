@@ -85,8 +85,7 @@ type traversal struct {
 	from, until ids.Timestamp
 	visit       func(position, *statemachine.Command) error
 	// visitEnd receives the last entry of each log that ends before that.
-	visitEnd   func(context.Context, position) error
-	countBytes func(byteCount int)
+	visitEnd func(context.Context, position) error
 }
 
 // refuseEnd returns why the keys of last cannot be restored to a later time.
@@ -163,9 +162,7 @@ func (t *traversal) traverseSegments(ctx context.Context, at *position, names []
 		} else if segment.err != nil {
 			return nil, segment.err
 		}
-		if children = segment.Children; t.countBytes != nil {
-			t.countBytes(segment.ByteCount)
-		}
+		children = segment.Children
 		if err := t.visitCommands(at, segment.Commands); err != nil || at.time > t.until {
 			return nil, err
 		}

@@ -29,8 +29,8 @@ type Options struct {
 	Ranges keys.RangeSet
 	// SpoolDirectory defaults to the temporary directory.
 	SpoolDirectory string
-	// ReportProgress, if set, receives the size of each replayed segment, from several goroutines.
-	ReportProgress func(byteCount int)
+	// ReportProgress, if set, receives the rows and bytes of each replayed entry, from several goroutines.
+	ReportProgress func(rowCount, byteCount int)
 }
 
 // State is the records of some ranges after every entry with a hybrid time up to Time. It is safe for concurrent use.
@@ -97,20 +97,26 @@ func Replay(ctx context.Context, source *archive.Archive, options Options) (*Sta
 // Close deletes the temporary database.
 func (s *State) Close() error { return s.changes.close() }
 
-func (s *State) replayLineage(ctx context.Context, base archive.Selection, countBytes func(int)) error {
+func (s *State) replayLineage(ctx context.Context, base archive.Selection, reportProgress func(rowCount, byteCount int)) error {
 	table, err := txntable.Decode(base.TxnTable)
 	if err != nil {
 		return fmt.Errorf("%s: %w", base, err)
 	}
 	// Children own different keys, so they can share their parent's table.
 	txns, writer, lastVersion := newTxnHistory(table), s.changes.newWriter(), base.Pieces[0].LastVersion
-	replay := &traversal{reader: s.reader, until: s.Time, visitEnd: s.reader.refuseEnd, countBytes: countBytes}
+	replay := &traversal{reader: s.reader, until: s.Time, visitEnd: s.reader.refuseEnd}
 	replay.visit = func(at position, command *statemachine.Command) error {
 		lastVersion = max(lastVersion, command.Entry.LastVersion)
 		if err := txns.applyCommand(command, s.Time.Sub(at.time)); err != nil {
 			return err
 		}
-		return command.Entry.ApplyEffects(func(effects []byte) error { return writer.applyEffects(effects, at.ranges) })
+		return command.Entry.ApplyEffects(func(effects []byte) error {
+			rowCount, err := writer.applyEffects(effects, at.ranges)
+			if reportProgress != nil {
+				reportProgress(rowCount, len(effects))
+			}
+			return err
+		})
 	}
 	if err := cmp.Or(replay.traverseFromBase(ctx, base), writer.flush()); err != nil {
 		return err
