@@ -50,7 +50,7 @@ func TestVariablesSetOnlySettings(t *testing.T) {
 				var stderr strings.Builder
 				command.SetErr(&stderr)
 				err := applyEnvironment(command)
-				if command.Name() == "start" && !flag.Hidden || flag.Name == "cluster-id" {
+				if command.Name() == "start" && command.Parent().Name() != "archive" && !flag.Hidden || flag.Name == "cluster-id" {
 					require.True(t, flag.Changed || err != nil)
 				} else {
 					require.False(t, flag.Changed)
