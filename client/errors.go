@@ -36,6 +36,8 @@ const (
 	ReasonPermissionDenied = pb.Failure_REASON_PERMISSION_DENIED
 	// ReasonResultsMissing means that a restored cluster cannot tell, until RetryDelay has passed, whether the idempotency key was used.
 	ReasonResultsMissing = pb.Failure_REASON_RESULTS_MISSING
+	// ReasonRestoring means that a restore of the key's prefix is running, or was interrupted.
+	ReasonRestoring = pb.Failure_REASON_RESTORING
 )
 
 // ConflictError reports that a condition or bound failed. Nothing was written.

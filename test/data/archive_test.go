@@ -153,7 +153,7 @@ func TestWritesContinueWhileArchiveIsUnavailable(t *testing.T) {
 
 	require.NoError(t, os.Rename(directory+".pieces", filepath.Join(directory, "pieces")))
 	runScript(t, cluster, fmt.Sprintf("set -e; ARCHIVE=%s TIME=%s NEW_CLUSTER=%s\n%s",
-		directory, formatTime(at), target.Endpoints()[0], findCodeBlock(t, "docs/recovery.md", "--from-backup")))
+		directory, formatTime(at), target.Endpoints()[0], findCodeBlock(t, "docs/recovery.md", `"$TIME" --endpoints`)))
 	_, err = restored.Increment(t.Context(), "b", 1, client.WithIdempotencyKey("once"))
 	require.NoError(t, err)
 	require.Equal(t, clearVersions(scanAll(t, store)), clearVersions(scanAll(t, restored)))

@@ -2,13 +2,18 @@ package data_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/client"
@@ -88,4 +93,51 @@ func BenchmarkDeleteRange(b *testing.B) {
 		b.ReportMetric(measureLookupRate(b, store, 2, rowCount, true), "gets/s-after")
 		b.ReportMetric(megabytes-measureStoreMegabytes(cluster), "freed-MB")
 	}
+}
+
+// BenchmarkSmallRangeDeletes measures conditional writes to a skewed event, while its shard also deletes 200 carts a second.
+func BenchmarkSmallRangeDeletes(b *testing.B) {
+	const rowCount, writerCount = 1_000_000, 256
+	cluster := startCluster(b, 3)
+	harness.RunOn(b, cluster, "cluster", "freeze").RequireSuccess(b)
+	store := connect(b, cluster.Endpoints()...)
+	loadEvent(b, store, 1, rowCount)
+	start := time.Now()
+	harness.RunOn(b, cluster, "delete", "--prefix", "seat/e1/", "--dry-run").RequireSuccess(b)
+	b.Logf("a dry run took %v", time.Since(start))
+	deleteCart := map[string]func(prefix string) error{
+		"key": func(prefix string) error { return store.Delete(b.Context(), prefix) },
+		"range": func(prefix string) error {
+			_, err := store.DeleteRange(b.Context(), prefix, client.PrefixEnd(prefix))
+			return err
+		},
+	}
+	drawCart := func() string { return fmt.Sprint("cart/", rand.Uint32(), "#") }
+	runWriters := func(b *testing.B, write func() error) {
+		b.SetParallelism(writerCount / runtime.GOMAXPROCS(0))
+		b.RunParallel(func(iterations *testing.PB) {
+			for iterations.Next() {
+				assert.NoError(b, write())
+			}
+		})
+		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "writes/s")
+	}
+	for _, name := range slices.Repeat([]string{"key", "range"}, 3) {
+		b.Run(name, func(b *testing.B) {
+			var deleter sync.WaitGroup
+			var isStopped atomic.Bool
+			deleter.Go(func() {
+				for ticks := time.Tick(5 * time.Millisecond); !isStopped.Load(); <-ticks {
+					deleter.Go(func() { assert.NoError(b, deleteCart[name](drawCart())) })
+				}
+			})
+			runWriters(b, func() error {
+				_, err := store.Put(b.Context(), formatEventKey(1, int(rowCount*math.Pow(rand.Float64(), 3))), make([]byte, 256), client.IfPresent())
+				return err
+			})
+			isStopped.Store(true)
+			deleter.Wait()
+		})
+	}
+	b.Run("only ranges", func(b *testing.B) { runWriters(b, func() error { return deleteCart["range"](drawCart()) }) })
 }

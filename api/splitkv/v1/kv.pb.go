@@ -375,19 +375,22 @@ const (
 	// The cluster was restored from a backup without idempotency results, so the write's
 	// idempotency key may have been used. A retry cannot succeed before retry_delay_ms.
 	Failure_REASON_RESULTS_MISSING Failure_Reason = 7
+	// A restore of the key's prefix is running, or was interrupted.
+	Failure_REASON_RESTORING Failure_Reason = 180
 )
 
 // Enum value maps for Failure_Reason.
 var (
 	Failure_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_INVALID",
-		2: "REASON_OVERLOADED",
-		3: "REASON_UNAVAILABLE",
-		4: "REASON_DISK_FULL",
-		5: "REASON_DEADLINE_PASSED",
-		6: "REASON_PERMISSION_DENIED",
-		7: "REASON_RESULTS_MISSING",
+		0:   "REASON_UNSPECIFIED",
+		1:   "REASON_INVALID",
+		2:   "REASON_OVERLOADED",
+		3:   "REASON_UNAVAILABLE",
+		4:   "REASON_DISK_FULL",
+		5:   "REASON_DEADLINE_PASSED",
+		6:   "REASON_PERMISSION_DENIED",
+		7:   "REASON_RESULTS_MISSING",
+		180: "REASON_RESTORING",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -398,6 +401,7 @@ var (
 		"REASON_DEADLINE_PASSED":   5,
 		"REASON_PERMISSION_DENIED": 6,
 		"REASON_RESULTS_MISSING":   7,
+		"REASON_RESTORING":         180,
 	}
 )
 
@@ -490,6 +494,73 @@ func (LoadMarkRequest_Action) EnumDescriptor() ([]byte, []int) {
 	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23, 0}
 }
 
+type RestoreStep_Action int32
+
+const (
+	RestoreStep_ACTION_UNSPECIFIED RestoreStep_Action = 0
+	// Returns the fences and the links. So do the next two, after their changes.
+	RestoreStep_ACTION_READ RestoreStep_Action = 1
+	// Gives the run the fences of earlier runs.
+	RestoreStep_ACTION_TAKE_OVER RestoreStep_Action = 2
+	// Also fences all other keys, once none is locked.
+	RestoreStep_ACTION_FENCE RestoreStep_Action = 3
+	// Deletes the fenced records.
+	RestoreStep_ACTION_CLEAR RestoreStep_Action = 4
+	// Writes the first Response.loaded_count of records, whose keys must have been cleared.
+	RestoreStep_ACTION_LOAD RestoreStep_Action = 5
+	// Removes the run's fences, and never conflicts.
+	RestoreStep_ACTION_RELEASE RestoreStep_Action = 6
+)
+
+// Enum value maps for RestoreStep_Action.
+var (
+	RestoreStep_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_READ",
+		2: "ACTION_TAKE_OVER",
+		3: "ACTION_FENCE",
+		4: "ACTION_CLEAR",
+		5: "ACTION_LOAD",
+		6: "ACTION_RELEASE",
+	}
+	RestoreStep_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_READ":        1,
+		"ACTION_TAKE_OVER":   2,
+		"ACTION_FENCE":       3,
+		"ACTION_CLEAR":       4,
+		"ACTION_LOAD":        5,
+		"ACTION_RELEASE":     6,
+	}
+)
+
+func (x RestoreStep_Action) Enum() *RestoreStep_Action {
+	p := new(RestoreStep_Action)
+	*p = x
+	return p
+}
+
+func (x RestoreStep_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreStep_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_splitkv_v1_kv_proto_enumTypes[8].Descriptor()
+}
+
+func (RestoreStep_Action) Type() protoreflect.EnumType {
+	return &file_api_splitkv_v1_kv_proto_enumTypes[8]
+}
+
+func (x RestoreStep_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreStep_Action.Descriptor instead.
+func (RestoreStep_Action) EnumDescriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29, 0}
+}
+
 type Replica_Role int32
 
 const (
@@ -531,11 +602,11 @@ func (x Replica_Role) String() string {
 }
 
 func (Replica_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_kv_proto_enumTypes[8].Descriptor()
+	return file_api_splitkv_v1_kv_proto_enumTypes[9].Descriptor()
 }
 
 func (Replica_Role) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_kv_proto_enumTypes[8]
+	return &file_api_splitkv_v1_kv_proto_enumTypes[9]
 }
 
 func (x Replica_Role) Number() protoreflect.EnumNumber {
@@ -544,7 +615,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Record struct {
@@ -2833,6 +2904,291 @@ func (x *IdempotencyResult) GetExpiresAtMicros() int64 {
 	return 0
 }
 
+// RestoreStep is one step of `splitkv restore --replace`, in the part of [start, end) that the shard of start owns.
+// Response.next_start begins the rest. A step is a conflict if it meets the fence of another
+// restore or of a later run, or if it needs a fence of its own run and finds none.
+type RestoreStep struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action RestoreStep_Action     `protobuf:"varint,1,opt,name=action,proto3,enum=splitkv.v1.RestoreStep_Action" json:"action,omitempty"`
+	// The step's range, and the fence to set.
+	Fence *RestoreFence `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// They ascend, and get versions above their own.
+	Records       []*Record `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	WriteId       *WriteID  `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStep) Reset() {
+	*x = RestoreStep{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStep) ProtoMessage() {}
+
+func (x *RestoreStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
+func (*RestoreStep) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RestoreStep) GetAction() RestoreStep_Action {
+	if x != nil {
+		return x.Action
+	}
+	return RestoreStep_ACTION_UNSPECIFIED
+}
+
+func (x *RestoreStep) GetFence() *RestoreFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+// RestoreFence makes a shard reject all other reads and writes of [start, end).
+type RestoreFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// A digest of all the ranges of the restore.
+	RestoreId uint64 `protobuf:"fixed64,3,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// A command that resumes the restore has a higher one.
+	RunId uint64 `protobuf:"varint,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Describes the backup, for messages.
+	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	// Set by the shard: the original records are gone.
+	IsCleared     bool `protobuf:"varint,6,opt,name=is_cleared,json=isCleared,proto3" json:"is_cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreFence) Reset() {
+	*x = RestoreFence{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreFence) ProtoMessage() {}
+
+func (x *RestoreFence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
+func (*RestoreFence) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RestoreFence) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RestoreFence) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RestoreFence) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *RestoreFence) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *RestoreFence) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RestoreFence) GetIsCleared() bool {
+	if x != nil {
+		return x.IsCleared
+	}
+	return false
+}
+
+// TxnLink summarizes the committed transactions across partitions that have written keys in [start, end).
+type TxnLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// A version that the shard assigned when it applied the latest.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// These cover a key of other partitions of those transactions.
+	Others        []*TxnLink `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnLink) Reset() {
+	*x = TxnLink{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnLink) ProtoMessage() {}
+
+func (x *TxnLink) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnLink.ProtoReflect.Descriptor instead.
+func (*TxnLink) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TxnLink) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *TxnLink) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *TxnLink) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TxnLink) GetOthers() []*TxnLink {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+type RestoreStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fences        []*RestoreFence        `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	Links         []*TxnLink             `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStatus) Reset() {
+	*x = RestoreStatus{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStatus) ProtoMessage() {}
+
+func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
+func (*RestoreStatus) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RestoreStatus) GetFences() []*RestoreFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetLinks() []*TxnLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // Request is served by the shard that owns its first key. That shard handles
 // the longest prefix of a read or load that it owns, that meets no lock and that fits one
 // response; the caller sends the rest again, with that response's snapshot_id or cursor.
@@ -2846,6 +3202,7 @@ type Request struct {
 	Scan        *ScanRequest        `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
 	Load        *LoadRequest        `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
 	DeleteRange *DeleteRangeRequest `protobuf:"bytes,180,opt,name=delete_range,json=deleteRange,proto3" json:"delete_range,omitempty"`
+	RestoreStep *RestoreStep        `protobuf:"bytes,181,opt,name=restore_step,json=restoreStep,proto3" json:"restore_step,omitempty"`
 	// Only between nodes.
 	Resolution *TxnResolution `protobuf:"bytes,50,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Answered in Response.routes from the receiving node's cache, at most 1024 at a time.
@@ -2866,7 +3223,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3235,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3248,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Request) GetId() uint64 {
@@ -2932,6 +3289,13 @@ func (x *Request) GetLoad() *LoadRequest {
 func (x *Request) GetDeleteRange() *DeleteRangeRequest {
 	if x != nil {
 		return x.DeleteRange
+	}
+	return nil
+}
+
+func (x *Request) GetRestoreStep() *RestoreStep {
+	if x != nil {
+		return x.RestoreStep
 	}
 	return nil
 }
@@ -3006,7 +3370,8 @@ type Response struct {
 	// Load with a mark: that mark after the request. Its generation is zero if it is absent.
 	Mark *LoadMark `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Range delete: the request to send next, unless the range has ended.
-	Remainder *DeleteRangeRequest `protobuf:"bytes,180,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	Remainder     *DeleteRangeRequest `protobuf:"bytes,180,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	RestoreStatus *RestoreStatus      `protobuf:"bytes,181,opt,name=restore_status,json=restoreStatus,proto3" json:"restore_status,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
 	Routes []*Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Set when the leader's advice differs from the request's relay_advice_id.
@@ -3027,7 +3392,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3404,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3417,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3167,6 +3532,13 @@ func (x *Response) GetRemainder() *DeleteRangeRequest {
 	return nil
 }
 
+func (x *Response) GetRestoreStatus() *RestoreStatus {
+	if x != nil {
+		return x.RestoreStatus
+	}
+	return nil
+}
+
 func (x *Response) GetRoutes() []*Route {
 	if x != nil {
 		return x.Routes
@@ -3229,7 +3601,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3613,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3626,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -3283,7 +3655,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3667,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3680,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -3348,7 +3720,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3732,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3745,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -3417,7 +3789,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3801,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3814,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -3502,7 +3874,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3886,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3899,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -3582,7 +3954,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3966,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3979,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -3666,7 +4038,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +4050,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +4063,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -3734,7 +4106,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +4118,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +4131,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -3795,7 +4167,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4179,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4192,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4000,7 +4372,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
 	"\fKIND_RELEASE\x10\x02\x12\x0f\n" +
-	"\vKIND_FORGET\x10\x03\"\xa9\x04\n" +
+	"\vKIND_FORGET\x10\x03\"\xc0\x04\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -4009,7 +4381,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
 	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\x12#\n" +
 	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\x129\n" +
-	"\flock_holders\x182 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\"\xcf\x01\n" +
+	"\flock_holders\x182 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\"\xe6\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -4018,7 +4390,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x10REASON_DISK_FULL\x10\x04\x12\x1a\n" +
 	"\x16REASON_DEADLINE_PASSED\x10\x05\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\x06\x12\x1a\n" +
-	"\x16REASON_RESULTS_MISSING\x10\a\"\x9b\x02\n" +
+	"\x16REASON_RESULTS_MISSING\x10\a\x12\x15\n" +
+	"\x10REASON_RESTORING\x10\xb4\x01\"\x9b\x02\n" +
 	"\rWriteResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -4084,14 +4457,45 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\x94\x04\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xe6\x02\n" +
+	"\vRestoreStep\x126\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x1e.splitkv.v1.RestoreStep.ActionR\x06action\x12.\n" +
+	"\x05fence\x18\x02 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12,\n" +
+	"\arecords\x18\x03 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\x90\x01\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vACTION_READ\x10\x01\x12\x14\n" +
+	"\x10ACTION_TAKE_OVER\x10\x02\x12\x10\n" +
+	"\fACTION_FENCE\x10\x03\x12\x10\n" +
+	"\fACTION_CLEAR\x10\x04\x12\x0f\n" +
+	"\vACTION_LOAD\x10\x05\x12\x12\n" +
+	"\x0eACTION_RELEASE\x10\x06\"\xa3\x01\n" +
+	"\fRestoreFence\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x03 \x01(\x06R\trestoreId\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\x04R\x05runId\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\x12\x1d\n" +
+	"\n" +
+	"is_cleared\x18\x06 \x01(\bR\tisCleared\"x\n" +
+	"\aTxnLink\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
+	"\x06others\x18\x04 \x03(\v2\x13.splitkv.v1.TxnLinkR\x06others\"l\n" +
+	"\rRestoreStatus\x120\n" +
+	"\x06fences\x18\x01 \x03(\v2\x18.splitkv.v1.RestoreFenceR\x06fences\x12)\n" +
+	"\x05links\x18\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x05links\"\xd1\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
 	"\x03get\x18\x03 \x01(\v2\x1b.splitkv.v1.BatchGetRequestR\x03get\x12+\n" +
 	"\x04scan\x18\x04 \x01(\v2\x17.splitkv.v1.ScanRequestR\x04scan\x12+\n" +
 	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x12B\n" +
-	"\fdelete_range\x18\xb4\x01 \x01(\v2\x1e.splitkv.v1.DeleteRangeRequestR\vdeleteRange\x129\n" +
+	"\fdelete_range\x18\xb4\x01 \x01(\v2\x1e.splitkv.v1.DeleteRangeRequestR\vdeleteRange\x12;\n" +
+	"\frestore_step\x18\xb5\x01 \x01(\v2\x17.splitkv.v1.RestoreStepR\vrestoreStep\x129\n" +
 	"\n" +
 	"resolution\x182 \x01(\v2\x19.splitkv.v1.TxnResolutionR\n" +
 	"resolution\x12;\n" +
@@ -4103,7 +4507,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
 	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\x12\x1f\n" +
 	"\vvia_gateway\x18( \x01(\bR\n" +
-	"viaGateway\"\xc3\a\n" +
+	"viaGateway\"\x86\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4122,7 +4526,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x127\n" +
 	"\asession\x18\x16 \x01(\v2\x1d.splitkv.v1.LoadSessionStatusR\asession\x12(\n" +
 	"\x04mark\x18P \x01(\v2\x14.splitkv.v1.LoadMarkR\x04mark\x12=\n" +
-	"\tremainder\x18\xb4\x01 \x01(\v2\x1e.splitkv.v1.DeleteRangeRequestR\tremainder\x12)\n" +
+	"\tremainder\x18\xb4\x01 \x01(\v2\x1e.splitkv.v1.DeleteRangeRequestR\tremainder\x12A\n" +
+	"\x0erestore_status\x18\xb5\x01 \x01(\v2\x19.splitkv.v1.RestoreStatusR\rrestoreStatus\x12)\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
@@ -4220,8 +4625,8 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_kv_proto_rawDescData
 }
 
-var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnState)(0),               // 0: splitkv.v1.TxnState
 	(Outcome)(0),                // 1: splitkv.v1.Outcome
@@ -4231,137 +4636,151 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnResolution_Kind)(0),     // 5: splitkv.v1.TxnResolution.Kind
 	(Failure_Reason)(0),         // 6: splitkv.v1.Failure.Reason
 	(LoadMarkRequest_Action)(0), // 7: splitkv.v1.LoadMarkRequest.Action
-	(Replica_Role)(0),           // 8: splitkv.v1.Replica.Role
-	(*Record)(nil),              // 9: splitkv.v1.Record
-	(*GetRequest)(nil),          // 10: splitkv.v1.GetRequest
-	(*GetResponse)(nil),         // 11: splitkv.v1.GetResponse
-	(*BatchGetRequest)(nil),     // 12: splitkv.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),    // 13: splitkv.v1.BatchGetResponse
-	(*ScanRequest)(nil),         // 14: splitkv.v1.ScanRequest
-	(*ScanResponse)(nil),        // 15: splitkv.v1.ScanResponse
-	(*Condition)(nil),           // 16: splitkv.v1.Condition
-	(*Mutation)(nil),            // 17: splitkv.v1.Mutation
-	(*WriteID)(nil),             // 18: splitkv.v1.WriteID
-	(*PutRequest)(nil),          // 19: splitkv.v1.PutRequest
-	(*DeleteRequest)(nil),       // 20: splitkv.v1.DeleteRequest
-	(*DeleteRangeRequest)(nil),  // 21: splitkv.v1.DeleteRangeRequest
-	(*IncrementRequest)(nil),    // 22: splitkv.v1.IncrementRequest
-	(*TxnRequest)(nil),          // 23: splitkv.v1.TxnRequest
-	(*TxnAttempt)(nil),          // 24: splitkv.v1.TxnAttempt
-	(*TxnPhase)(nil),            // 25: splitkv.v1.TxnPhase
-	(*TxnParticipant)(nil),      // 26: splitkv.v1.TxnParticipant
-	(*LockHolder)(nil),          // 27: splitkv.v1.LockHolder
-	(*TxnResolution)(nil),       // 28: splitkv.v1.TxnResolution
-	(*Failure)(nil),             // 29: splitkv.v1.Failure
-	(*WriteResponse)(nil),       // 30: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),         // 31: splitkv.v1.LoadRequest
-	(*LoadMarkRequest)(nil),     // 32: splitkv.v1.LoadMarkRequest
-	(*LoadMark)(nil),            // 33: splitkv.v1.LoadMark
-	(*LoadSession)(nil),         // 34: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil),   // 35: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),         // 36: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil),   // 37: splitkv.v1.IdempotencyResult
-	(*Request)(nil),             // 38: splitkv.v1.Request
-	(*Response)(nil),            // 39: splitkv.v1.Response
-	(*RelayAdvice)(nil),         // 40: splitkv.v1.RelayAdvice
-	(*Relay)(nil),               // 41: splitkv.v1.Relay
-	(*RequestBatch)(nil),        // 42: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),       // 43: splitkv.v1.ResponseBatch
-	(*Replica)(nil),             // 44: splitkv.v1.Replica
-	(*Shard)(nil),               // 45: splitkv.v1.Shard
-	(*Route)(nil),               // 46: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),    // 47: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),   // 48: splitkv.v1.GetRoutesResponse
+	(RestoreStep_Action)(0),     // 8: splitkv.v1.RestoreStep.Action
+	(Replica_Role)(0),           // 9: splitkv.v1.Replica.Role
+	(*Record)(nil),              // 10: splitkv.v1.Record
+	(*GetRequest)(nil),          // 11: splitkv.v1.GetRequest
+	(*GetResponse)(nil),         // 12: splitkv.v1.GetResponse
+	(*BatchGetRequest)(nil),     // 13: splitkv.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),    // 14: splitkv.v1.BatchGetResponse
+	(*ScanRequest)(nil),         // 15: splitkv.v1.ScanRequest
+	(*ScanResponse)(nil),        // 16: splitkv.v1.ScanResponse
+	(*Condition)(nil),           // 17: splitkv.v1.Condition
+	(*Mutation)(nil),            // 18: splitkv.v1.Mutation
+	(*WriteID)(nil),             // 19: splitkv.v1.WriteID
+	(*PutRequest)(nil),          // 20: splitkv.v1.PutRequest
+	(*DeleteRequest)(nil),       // 21: splitkv.v1.DeleteRequest
+	(*DeleteRangeRequest)(nil),  // 22: splitkv.v1.DeleteRangeRequest
+	(*IncrementRequest)(nil),    // 23: splitkv.v1.IncrementRequest
+	(*TxnRequest)(nil),          // 24: splitkv.v1.TxnRequest
+	(*TxnAttempt)(nil),          // 25: splitkv.v1.TxnAttempt
+	(*TxnPhase)(nil),            // 26: splitkv.v1.TxnPhase
+	(*TxnParticipant)(nil),      // 27: splitkv.v1.TxnParticipant
+	(*LockHolder)(nil),          // 28: splitkv.v1.LockHolder
+	(*TxnResolution)(nil),       // 29: splitkv.v1.TxnResolution
+	(*Failure)(nil),             // 30: splitkv.v1.Failure
+	(*WriteResponse)(nil),       // 31: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),         // 32: splitkv.v1.LoadRequest
+	(*LoadMarkRequest)(nil),     // 33: splitkv.v1.LoadMarkRequest
+	(*LoadMark)(nil),            // 34: splitkv.v1.LoadMark
+	(*LoadSession)(nil),         // 35: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil),   // 36: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),         // 37: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil),   // 38: splitkv.v1.IdempotencyResult
+	(*RestoreStep)(nil),         // 39: splitkv.v1.RestoreStep
+	(*RestoreFence)(nil),        // 40: splitkv.v1.RestoreFence
+	(*TxnLink)(nil),             // 41: splitkv.v1.TxnLink
+	(*RestoreStatus)(nil),       // 42: splitkv.v1.RestoreStatus
+	(*Request)(nil),             // 43: splitkv.v1.Request
+	(*Response)(nil),            // 44: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 45: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 46: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 47: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 48: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 49: splitkv.v1.Replica
+	(*Shard)(nil),               // 50: splitkv.v1.Shard
+	(*Route)(nil),               // 51: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 52: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 53: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
-	9,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
-	9,  // 1: splitkv.v1.BatchGetResponse.records:type_name -> splitkv.v1.Record
-	9,  // 2: splitkv.v1.ScanResponse.records:type_name -> splitkv.v1.Record
+	10, // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
+	10, // 1: splitkv.v1.BatchGetResponse.records:type_name -> splitkv.v1.Record
+	10, // 2: splitkv.v1.ScanResponse.records:type_name -> splitkv.v1.Record
 	2,  // 3: splitkv.v1.Condition.kind:type_name -> splitkv.v1.Condition.Kind
 	3,  // 4: splitkv.v1.Mutation.kind:type_name -> splitkv.v1.Mutation.Kind
-	16, // 5: splitkv.v1.PutRequest.condition:type_name -> splitkv.v1.Condition
-	18, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
-	16, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
-	18, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
-	18, // 9: splitkv.v1.DeleteRangeRequest.write_id:type_name -> splitkv.v1.WriteID
-	18, // 10: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
-	16, // 11: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
-	17, // 12: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
-	18, // 13: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
-	25, // 14: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
+	17, // 5: splitkv.v1.PutRequest.condition:type_name -> splitkv.v1.Condition
+	19, // 6: splitkv.v1.PutRequest.write_id:type_name -> splitkv.v1.WriteID
+	17, // 7: splitkv.v1.DeleteRequest.condition:type_name -> splitkv.v1.Condition
+	19, // 8: splitkv.v1.DeleteRequest.write_id:type_name -> splitkv.v1.WriteID
+	19, // 9: splitkv.v1.DeleteRangeRequest.write_id:type_name -> splitkv.v1.WriteID
+	19, // 10: splitkv.v1.IncrementRequest.write_id:type_name -> splitkv.v1.WriteID
+	17, // 11: splitkv.v1.TxnRequest.conditions:type_name -> splitkv.v1.Condition
+	18, // 12: splitkv.v1.TxnRequest.mutations:type_name -> splitkv.v1.Mutation
+	19, // 13: splitkv.v1.TxnRequest.write_id:type_name -> splitkv.v1.WriteID
+	26, // 14: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
 	4,  // 15: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
-	24, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
-	26, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	39, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
-	24, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
-	26, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
+	25, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
+	27, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
+	44, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	25, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
+	27, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
 	5,  // 21: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
-	24, // 22: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
-	26, // 23: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
+	25, // 22: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
+	27, // 23: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
 	6,  // 24: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
-	27, // 25: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
+	28, // 25: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
 	1,  // 26: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	9,  // 27: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	29, // 28: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	9,  // 29: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
-	9,  // 30: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	18, // 31: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	9,  // 32: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	37, // 33: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	34, // 34: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	32, // 35: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
+	10, // 27: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	30, // 28: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	10, // 29: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	10, // 30: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	19, // 31: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	10, // 32: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	38, // 33: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	35, // 34: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	33, // 35: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
 	7,  // 36: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
-	36, // 37: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	23, // 38: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	12, // 39: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	14, // 40: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	31, // 41: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	21, // 42: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
-	28, // 43: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	47, // 44: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	1,  // 45: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	9,  // 46: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	29, // 47: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	9,  // 48: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	35, // 49: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	33, // 50: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	21, // 51: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
-	46, // 52: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	40, // 53: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 54: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	26, // 55: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	41, // 56: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	38, // 57: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	39, // 58: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	8,  // 59: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	44, // 60: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	45, // 61: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	46, // 62: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	10, // 63: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	12, // 64: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	14, // 65: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	19, // 66: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	20, // 67: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	21, // 68: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
-	22, // 69: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	23, // 70: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	47, // 71: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	42, // 72: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	11, // 73: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	13, // 74: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	15, // 75: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	30, // 76: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	30, // 77: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	30, // 78: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
-	30, // 79: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	30, // 80: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	48, // 81: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	43, // 82: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	73, // [73:83] is the sub-list for method output_type
-	63, // [63:73] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	37, // 37: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	8,  // 38: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
+	40, // 39: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
+	10, // 40: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
+	19, // 41: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
+	41, // 42: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
+	40, // 43: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
+	41, // 44: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
+	24, // 45: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	13, // 46: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	15, // 47: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	32, // 48: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	22, // 49: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	39, // 50: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
+	29, // 51: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	52, // 52: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	1,  // 53: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	10, // 54: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	30, // 55: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	10, // 56: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	36, // 57: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	34, // 58: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	22, // 59: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	42, // 60: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
+	51, // 61: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	45, // 62: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 63: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	27, // 64: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	46, // 65: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	43, // 66: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	44, // 67: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	9,  // 68: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	49, // 69: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	50, // 70: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	51, // 71: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	11, // 72: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	13, // 73: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	15, // 74: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	20, // 75: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	21, // 76: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	22, // 77: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	23, // 78: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	24, // 79: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	52, // 80: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	47, // 81: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	12, // 82: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	14, // 83: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	16, // 84: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	31, // 85: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	31, // 86: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	31, // 87: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	31, // 88: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	31, // 89: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	53, // 90: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	48, // 91: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	82, // [82:92] is the sub-list for method output_type
+	72, // [72:82] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -4376,8 +4795,8 @@ func file_api_splitkv_v1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   40,
+			NumEnums:      10,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

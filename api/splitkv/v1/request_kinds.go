@@ -108,6 +108,18 @@ var (
 		getWrittenRange: func(r *Request) keys.Range { return r.DeleteRange.Range() },
 		summarizeWork:   func(*Request) WorkSummary { return WorkSummary{SetsTTL: true, OnlyDeletes: true} },
 	}
+	KindRestoreStep = &RequestKind{
+		Name: "restore_step", Field: 181, IsWrite: true, IsBulk: true, Feature: ids.FeaturePrefixRestore,
+		isSet:           func(r *Request) bool { return r.RestoreStep != nil },
+		copyOperation:   func(to, from *Request) { to.RestoreStep = from.RestoreStep },
+		validate:        func(r *Request) error { return r.RestoreStep.validate() },
+		getFirstKey:     func(r *Request) []byte { return r.RestoreStep.Fence.Range().Start },
+		getWriteIDField: func(r *Request) **WriteID { return &r.RestoreStep.WriteId },
+		countElements:   func(r *Request) ElementCounts { return ElementCounts{Messages: len(r.RestoreStep.Records)} },
+		estimateBytes:   func(r *Request) int { return r.RestoreStep.Fence.SizeVT() + r.RestoreStep.ToLoad().estimateBytes() },
+		summarizeWork:   func(r *Request) WorkSummary { return r.RestoreStep.summarizeWork() },
+		getWrittenRange: func(r *Request) keys.Range { return r.RestoreStep.Fence.Range() },
+	}
 	KindGetRoutes = &RequestKind{
 		Name: "get_routes", Field: 9,
 		isSet:         func(r *Request) bool { return r.GetRoutes != nil },
@@ -130,7 +142,7 @@ var (
 )
 
 // requestKinds has the most frequent kinds first.
-var requestKinds = []*RequestKind{KindTxn, KindGet, KindResolution, KindScan, KindLoad, KindGetRoutes, KindDeleteRange}
+var requestKinds = []*RequestKind{KindTxn, KindGet, KindResolution, KindScan, KindLoad, KindGetRoutes, KindDeleteRange, KindRestoreStep}
 
 // Kind returns the kind of the request's operation.
 func (r *Request) Kind() *RequestKind {

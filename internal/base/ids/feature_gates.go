@@ -44,6 +44,9 @@ const (
 
 	// FeatureRangeDelete allows the effect that deletes a range, and range tombstones in tables.
 	FeatureRangeDelete = Feature(ClusterVersion3)
+
+	// FeaturePrefixRestore allows the fences of a restore. The links that it checks belong to FeatureTransactions.
+	FeaturePrefixRestore = Feature(ClusterVersion3)
 )
 
 // Allows reports whether a cluster at version v may use feature.

@@ -4,7 +4,9 @@ package keys
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // PartitionSeparator ends the partition prefix of a key.
@@ -75,4 +77,18 @@ func (r Range) String() string {
 		return fmt.Sprintf("[%q, max)", r.Start)
 	}
 	return fmt.Sprintf("[%q, %q)", r.Start, r.End)
+}
+
+// CountSharedBytes returns the length of the longest common prefix of a and b.
+func CountSharedBytes(a, b []byte) (count int) {
+	limit := min(len(a), len(b))
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64(a[count:]) ^ binary.LittleEndian.Uint64(b[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < limit && a[count] == b[count] {
+		count++
+	}
+	return count
 }

@@ -107,6 +107,9 @@ func (s *Service) openBackupReader(ctx context.Context, request *pb.ReadShardReq
 }
 
 func newScanError(reader *kv.ShardReader, err error) error {
+	if errors.As(err, new(kv.FencedError)) {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, err)
 }
 

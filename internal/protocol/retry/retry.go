@@ -92,7 +92,8 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 	backoff := min(minBackoff<<min(s.attemptCount-1, 16), maxBackoff)
 	reason := response.Failure.GetReason()
 	switch reason {
-	case pb.Failure_REASON_INVALID, pb.Failure_REASON_DEADLINE_PASSED, pb.Failure_REASON_PERMISSION_DENIED, pb.Failure_REASON_RESULTS_MISSING:
+	case pb.Failure_REASON_INVALID, pb.Failure_REASON_DEADLINE_PASSED, pb.Failure_REASON_PERMISSION_DENIED, pb.Failure_REASON_RESULTS_MISSING,
+		pb.Failure_REASON_RESTORING:
 		return Decision{Result: s.newResult(response.Failure)}
 	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
 		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw(CauseOverload) {

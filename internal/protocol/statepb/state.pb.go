@@ -401,7 +401,14 @@ type TxnChange struct {
 	Release  *TxnReference `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	Decision *TxnDecision  `protobuf:"bytes,3,opt,name=decision,proto3" json:"decision,omitempty"`
 	// Removes a decision.
-	Forget        *TxnReference `protobuf:"bytes,4,opt,name=forget,proto3" json:"forget,omitempty"`
+	Forget *TxnReference `protobuf:"bytes,4,opt,name=forget,proto3" json:"forget,omitempty"`
+	// Replaces the fences of its range; removes them if it has no run_id.
+	Fence *v1.RestoreFence `protobuf:"bytes,180,opt,name=fence,proto3" json:"fence,omitempty"`
+	// These two are only in the applied state. Package txntable encodes pending_links.
+	Link         *v1.TxnLink `protobuf:"bytes,181,opt,name=link,proto3" json:"link,omitempty"`
+	PendingLinks []byte      `protobuf:"bytes,183,opt,name=pending_links,json=pendingLinks,proto3" json:"pending_links,omitempty"`
+	// Beside the decision or a release of a committed attempt: a version that the shard has assigned in this entry.
+	LinkVersion   uint64 `protobuf:"varint,182,opt,name=link_version,json=linkVersion,proto3" json:"link_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +469,34 @@ func (x *TxnChange) GetForget() *TxnReference {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *TxnChange) GetFence() *v1.RestoreFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *TxnChange) GetLink() *v1.TxnLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *TxnChange) GetPendingLinks() []byte {
+	if x != nil {
+		return x.PendingLinks
+	}
+	return nil
+}
+
+func (x *TxnChange) GetLinkVersion() uint64 {
+	if x != nil {
+		return x.LinkVersion
+	}
+	return 0
 }
 
 type TxnReference struct {
@@ -1492,12 +1527,16 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12hybrid_time_micros\x18\xa1\x01 \x01(\x03R\x10hybridTimeMicros\"C\n" +
 	"\n" +
 	"TxnChanges\x125\n" +
-	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xed\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\x92\x03\n" +
 	"\tTxnChange\x123\n" +
 	"\x06intent\x18\x01 \x01(\v2\x1b.splitkv.state.v1.TxnIntentR\x06intent\x128\n" +
 	"\arelease\x18\x02 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\arelease\x129\n" +
 	"\bdecision\x18\x03 \x01(\v2\x1d.splitkv.state.v1.TxnDecisionR\bdecision\x126\n" +
-	"\x06forget\x18\x04 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\x06forget\"P\n" +
+	"\x06forget\x18\x04 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\x06forget\x12/\n" +
+	"\x05fence\x18\xb4\x01 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12(\n" +
+	"\x04link\x18\xb5\x01 \x01(\v2\x13.splitkv.v1.TxnLinkR\x04link\x12$\n" +
+	"\rpending_links\x18\xb7\x01 \x01(\fR\fpendingLinks\x12\"\n" +
+	"\flink_version\x18\xb6\x01 \x01(\x04R\vlinkVersion\"P\n" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
@@ -1647,10 +1686,12 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*v1.Split)(nil),              // 18: splitkv.v1.Split
 	(*WatchLease)(nil),            // 19: splitkv.state.v1.WatchLease
 	(*v1.ArchivePosition)(nil),    // 20: splitkv.v1.ArchivePosition
-	(*v1.TxnAttempt)(nil),         // 21: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 22: splitkv.v1.TxnParticipant
-	(*v1.SetCopyRateRequest)(nil), // 23: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 24: splitkv.state.v1.RetainedLog
+	(*v1.RestoreFence)(nil),       // 21: splitkv.v1.RestoreFence
+	(*v1.TxnLink)(nil),            // 22: splitkv.v1.TxnLink
+	(*v1.TxnAttempt)(nil),         // 23: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 24: splitkv.v1.TxnParticipant
+	(*v1.SetCopyRateRequest)(nil), // 25: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 26: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	17, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
@@ -1662,29 +1703,31 @@ var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	6,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
 	9,  // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
 	6,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	21, // 9: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
-	8,  // 10: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 11: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	21, // 12: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	22, // 13: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	18, // 14: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	11, // 15: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	12, // 16: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	17, // 17: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	23, // 18: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	19, // 19: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	20, // 20: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 21: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	17, // 22: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 23: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	24, // 24: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
-	16, // 25: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	15, // 26: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
+	22, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
+	23, // 11: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	8,  // 12: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 13: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	23, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	24, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	18, // 16: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	11, // 17: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	12, // 18: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	17, // 19: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	25, // 20: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	19, // 21: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	20, // 22: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 23: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	17, // 24: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 25: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	26, // 26: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
+	16, // 27: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	15, // 28: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }

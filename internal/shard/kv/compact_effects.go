@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -43,7 +42,7 @@ type effectCoder struct {
 }
 
 func (c *effectCoder) appendEffect(buffer, storeKey []byte, r record) []byte {
-	flags, flagsOffset, sharedCount := byte(0), len(buffer), countSharedBytes(c.key, storeKey)
+	flags, flagsOffset, sharedCount := byte(0), len(buffer), keys.CountSharedBytes(c.key, storeKey)
 	suffix := storeKey[sharedCount:]
 	c.key = append(c.key[:sharedCount], suffix...)
 	buffer = binary.AppendUvarint(append(buffer, effectIsDeletion), uint64(sharedCount))
@@ -124,17 +123,4 @@ func expandEffects(buffer, compact []byte) ([]byte, error) {
 		}
 	}
 	return buffer, d.err
-}
-
-func countSharedBytes(a, b []byte) (count int) {
-	limit := min(len(a), len(b))
-	for ; count+8 <= limit; count += 8 {
-		if difference := binary.LittleEndian.Uint64(a[count:]) ^ binary.LittleEndian.Uint64(b[count:]); difference != 0 {
-			return count + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for count < limit && a[count] == b[count] {
-		count++
-	}
-	return count
 }

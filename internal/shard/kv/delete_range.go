@@ -40,16 +40,14 @@ func (e *Evaluator) evaluateDeleteRange(write *Write, response *pb.Response) err
 func (e *Evaluator) deleteOwnedPart(write *Write, response *pb.Response) {
 	request := write.request.DeleteRange
 	part := request.Range().Intersect(e.keyRange)
-	if failure := cmp.Or(e.checkFeature(ids.FeatureRangeDelete), e.txns.FindRangeBlockers(part).NewFailure()); failure != nil {
+	failure := cmp.Or(e.checkFeature(ids.FeatureRangeDelete), e.txns.FindFence(part).NewFailure(), e.txns.FindRangeBlockers(part).NewFailure())
+	if failure == nil {
+		failure = e.deleteRange(write, part)
+	}
+	if failure != nil {
 		setRejection(failure, response)
 		return
 	}
-	if !e.logRangeExpiries(write, part) {
-		setRejection(staleExpiries, response)
-		return
-	}
-	e.entry.addSpanDeletion(part.RecordSpan())
-	e.records.deleteRange(e.index, part)
 	response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, uint64(e.assignVersion())
 	if !bytes.Equal(part.End, request.End) {
 		// With the version, a later use of an expired key starts a chain of its own.
@@ -58,6 +56,16 @@ func (e *Evaluator) deleteOwnedPart(write *Write, response *pb.Response) {
 			Start: part.End, End: bytes.Clone(request.End), AllowUnbounded: true, IsRemainder: true, IdempotencyKey: key[:],
 		}
 	}
+}
+
+// deleteRange requires that the shard owns part, and that it has no lock.
+func (e *Evaluator) deleteRange(write *Write, part keys.Range) *pb.Failure {
+	if !e.logRangeExpiries(write, part) {
+		return staleExpiries
+	}
+	e.entry.addSpanDeletion(part.RecordSpan())
+	e.records.deleteRange(e.index, part)
+	return nil
 }
 
 // getIdempotencyWindow lets the rows of remainders outlast each retry that has found the first row of their chain.

@@ -198,7 +198,8 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 
 // isPostponed reports whether the write may succeed later, so that failure must not be stored as its result.
 func isPostponed(failure *pb.Failure) bool {
-	return failure == staleOperands || failure == staleExpiries || failure == attemptAborted || failure == txnTableFull || failure.IsLocked()
+	return failure == staleOperands || failure == staleExpiries || failure == attemptAborted || failure == txnTableFull ||
+		failure == versionUnknown || failure.IsLocked()
 }
 
 func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error {
@@ -211,6 +212,8 @@ func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error
 		return e.evaluateIdempotent(write, response)
 	case kind == pb.KindResolution:
 		e.evaluateResolution(write, response)
+	case kind == pb.KindRestoreStep:
+		e.evaluateRestoreStep(write, response)
 	case kind != pb.KindLoad:
 		rejectKind(write.request, response)
 	case e.refuseLockedLoad(load, response):
@@ -301,8 +304,7 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 }
 
 // beginLoad sets the load's outcome. It returns the prefix of the records that the shard handles, and their version.
-func (e *Evaluator) beginLoad(write *Write, response *pb.Response) ([]*pb.Record, ids.Version) {
-	load := write.request.Load
+func (e *Evaluator) beginLoad(load *pb.LoadRequest, write *Write, response *pb.Response) ([]*pb.Record, ids.Version) {
 	records, effectBytes, highestVersion := load.Records, 0, uint64(0)
 	if len(load.ConditionalRecords) > 0 {
 		records = load.ConditionalRecords[:len(write.operands)]
@@ -329,7 +331,7 @@ func (e *Evaluator) beginLoad(write *Write, response *pb.Response) ([]*pb.Record
 
 func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 	load := write.request.Load
-	records, version := e.beginLoad(write, response)
+	records, version := e.beginLoad(load, write, response)
 	isConditional := len(load.ConditionalRecords) > 0 && !load.Session.GetUnconditional()
 	for index, loaded := range records {
 		key := hashKey(loaded.Key)

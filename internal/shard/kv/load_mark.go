@@ -64,7 +64,7 @@ func (e *Evaluator) evaluateMarkedLoad(write *Write, response *pb.Response) erro
 
 // advanceMark returns false if it has rejected the load.
 func (e *Evaluator) advanceMark(write *Write, mark *pb.LoadMark, response *pb.Response) bool {
-	records, version := e.beginLoad(write, response)
+	records, version := e.beginLoad(write.request.Load, write, response)
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return false
 	}

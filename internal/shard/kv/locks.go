@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -14,8 +15,8 @@ import (
 
 // checkTxnLocks returns nil if no lock blocks write. The mutations that have reservations are exempt.
 func (e *Evaluator) checkTxnLocks(write *Write, reservations map[int]*statepb.TxnLock) *pb.Failure {
-	if !e.txns.HasLocks() {
-		return nil
+	if failure := e.checkFences(write); failure != nil || !e.txns.HasLocks() {
+		return failure
 	}
 	var blockers txntable.Blockers
 	for index := range write.conditions {
@@ -31,8 +32,16 @@ func (e *Evaluator) checkTxnLocks(write *Write, reservations map[int]*statepb.Tx
 	return blockers.NewFailure()
 }
 
-// refuseLockedLoad refuses a load whose first record is locked. A later lock ends the load's prefix; see beginLoad.
+// refuseLockedLoad refuses a load with a fenced key, or whose first record is locked. A later lock ends the load's prefix; see beginLoad.
 func (e *Evaluator) refuseLockedLoad(load *pb.LoadRequest, response *pb.Response) bool {
+	for index, loaded := range load.ListRecords() {
+		// No key has the highest version. Every import probes each shard with such a condition.
+		isProbe := index < len(load.ExpectedVersions) && load.ExpectedVersions[index] == math.MaxUint64 && !load.Session.GetUnconditional()
+		if fence := e.txns.FindKeyFence(loaded.Key); fence != nil && !isProbe {
+			setRejection(fence.NewFailure(), response)
+			return true
+		}
+	}
 	var blockers txntable.Blockers
 	for _, loaded := range load.ListRecords() {
 		if e.txns.AddWriteBlockers(&blockers, loaded.Key); len(blockers) == 0 || blockers.IsSufficient(e.entry.LogTime) {
@@ -63,6 +72,11 @@ func convertBlockers(blockers txntable.Blockers) error {
 // trimLockedKeys returns the keys before the first partition in which a lock blocks one of them.
 // In a busy shard, many partitions are rarely all unlocked at once.
 func (r *Reader) trimLockedKeys(userKeys [][]byte) ([][]byte, error) {
+	for _, key := range userKeys {
+		if fence := r.Locks.FindKeyFence(key); fence != nil {
+			return nil, FencedError{fence}
+		}
+	}
 	if !r.Locks.HasLocks() {
 		return userKeys, nil
 	}
@@ -89,6 +103,18 @@ func (r *Reader) checkPartitionLocks(key []byte) error {
 	partition := keys.Partition(key)
 	_, blockers := r.Locks.FindScanBlockers(keys.Range{Start: partition, End: keys.PrefixEnd(partition)}, r.LogTime)
 	return convertBlockers(blockers)
+}
+
+// trimFencedRange is trimLockedRange for fences.
+func (r *Reader) trimFencedRange(scanned keys.Range) (keys.Range, error) {
+	fence := r.Locks.FindFence(scanned)
+	if fence == nil {
+		return scanned, nil
+	}
+	if partition := keys.Partition(fence.Start); bytes.Compare(partition, scanned.Start) > 0 {
+		return keys.Range{Start: scanned.Start, End: partition}, nil
+	}
+	return scanned, FencedError{fence}
 }
 
 // trimLockedRange returns the part of scanned before the first partition in which a lock blocks it.

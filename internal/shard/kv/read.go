@@ -60,6 +60,10 @@ func (r *Reader) Read(request *pb.Request) (*pb.Response, error) {
 		setRejection(locked.NewFailure(), response)
 		return response, nil
 	}
+	if fenced, isFenced := errors.AsType[FencedError](err); isFenced {
+		setRejection(fenced.Fence.NewFailure(), response)
+		return response, nil
+	}
 	return response, err
 }
 
@@ -161,7 +165,10 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 			return err
 		}
 	}
-	scanned, err := r.trimLockedRange(r.Range.Intersect(requested))
+	scanned, err := r.trimFencedRange(r.Range.Intersect(requested))
+	if err == nil {
+		scanned, err = r.trimLockedRange(scanned)
+	}
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ type result struct {
 func IsOnlyVersion(response *pb.Response) bool {
 	return response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 &&
 		!response.Replayed && response.Session == nil && response.Mark == nil &&
-		len(response.Records) == 0 && response.TxnState == 0 && response.Participant == nil && response.Remainder == nil
+		len(response.Records) == 0 && response.TxnState == 0 && response.Participant == nil && response.Remainder == nil && response.RestoreStatus == nil
 }
 
 func newResult(response *pb.Response) result {

@@ -90,7 +90,7 @@ func DecodeRow(key, row []byte) (*pb.Record, error) {
 	return copyRecord(key, stored), nil
 }
 
-// Scan visits, in order, the records from start to the end of the shard.
+// Scan visits, in order, the records from start to the end of the shard. It returns a FencedError if some are half restored.
 func (s *ShardReader) Scan(start []byte, visit func(*pb.Record) (more bool)) error {
 	return s.scanRecords(start, func(key []byte, stored record) bool { return visit(copyRecord(key, stored)) })
 }
@@ -110,6 +110,9 @@ func (s *ShardReader) LacksIdempotencyResults() bool {
 }
 
 func (s *ShardReader) scanRecords(start []byte, visit func(key []byte, stored record) (more bool)) error {
+	if err := CheckRestored(s.Reader.Locks, keys.Range{Start: start}); err != nil {
+		return err
+	}
 	lockedKeys := slices.Sorted(maps.Keys(s.locked))
 	first, _ := slices.BinarySearch(lockedKeys, string(start))
 	lockedKeys = lockedKeys[first:]

@@ -196,7 +196,8 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 	// Shared locks need no decision: a commit releases them as an abort does.
 	if len(phase.Participants) > 0 {
 		e.logTxnChange(&statepb.TxnChange{
-			Decision: &statepb.TxnDecision{Attempt: phase.Attempt, CommitVersion: uint64(version), Participants: phase.Participants},
+			Decision:    &statepb.TxnDecision{Attempt: phase.Attempt, CommitVersion: uint64(version), Participants: phase.Participants},
+			LinkVersion: uint64(version),
 		})
 	}
 	response.Counters = insertElements(response.Counters, phase.Prepared.GetCounters(), phase.CounterIndexes)

@@ -42,6 +42,7 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 	if intent == nil {
 		return
 	}
+	hasWritten := false
 	if isCommitted(intent, release.CommitVersion) {
 		counterKeys := release.Participant.CounterKeys[:len(write.operands)]
 		if !slices.EqualFunc(counterKeys, txntable.DescribeHolder(intent).Participant.CounterKeys, bytes.Equal) {
@@ -57,10 +58,15 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 			}
 			if lock.Mode != statepb.TxnLock_MODE_SHARED {
 				e.putRecord(key, commitLock(lock, current, ids.Version(release.CommitVersion), &e.entry.LastVersion))
+				hasWritten = true
 			}
 		}
 	}
-	e.logTxnChange(&statepb.TxnChange{Release: txntable.NewReference(intent.Attempt, release.Participant.Key)})
+	change := &statepb.TxnChange{Release: txntable.NewReference(intent.Attempt, release.Participant.Key)}
+	if hasWritten { // The commit's version may precede a backup that lacks these writes.
+		change.LinkVersion = uint64(e.assignVersion())
+	}
+	e.logTxnChange(change)
 }
 
 // isCommitted is false for the intent of a prepare that was repeated after its release, which has raised the shard's last version.

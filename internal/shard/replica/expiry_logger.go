@@ -151,14 +151,14 @@ func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (b
 	}
 	applied := &x.leader.replica.applied
 	for index, call := range calls {
-		request := call.Request().DeleteRange
-		if request == nil || !slices.ContainsFunc(watched, request.Range().Overlaps) {
+		requested, deletesRange := call.Request().GetDeletedRange()
+		if !deletesRange || !slices.ContainsFunc(watched, requested.Overlaps) {
 			continue
 		}
 		if byIndex == nil {
 			byIndex = map[int]*kv.RangeExpiries{}
 		}
-		deleted, now := request.Range().Intersect(applied.Shard.Range()), max(x.leader.shared.Peers.GetReadTime(applied.Shard), applied.LogTime)
+		deleted, now := requested.Intersect(applied.Shard.Range()), max(x.leader.shared.Peers.GetReadTime(applied.Shard), applied.LogTime)
 		expiries := &kv.RangeExpiries{Watched: watched}
 		if byIndex[index] = expiries; x.hasIndexed(deleted, watched) {
 			expiries.Keys, expiries.CompleteThrough = x.index.ListKeys(deleted, now.Add(rangeExpiryLead), maxDueKeys)

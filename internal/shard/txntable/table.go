@@ -5,12 +5,15 @@
 // Both usually last a few milliseconds. As rows, each would cost a write, a deletion and
 // their compactions, and every request would need a second lookup. So they are replicated
 // state in memory, which each flush stores whole. Unlike the retry table, a split divides it by key.
+//
+// The table also holds what the restore of a prefix needs: its fences, and the links of past transactions.
 package txntable
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/google/btree"
 
@@ -56,6 +59,11 @@ type Table struct {
 	locks     *btree.BTreeG[lockItem]
 	decisions *btree.BTreeG[decisionItem]
 	stats     Stats
+	// These are immutable, ascending and disjoint, and do not count in stats.
+	fences []*pb.RestoreFence
+	links  []*pb.TxnLink
+	// pendingLinks only grows, so clones share a prefix of it.
+	pendingLinks []byte
 }
 
 // Decode is the inverse of Encode. It does not retain data.
@@ -71,6 +79,9 @@ func (t *Table) Encode() []byte {
 }
 
 func (t *Table) listChanges(keyRange keys.Range) (changes []*statepb.TxnChange) {
+	if t == nil {
+		return nil
+	}
 	for intent := range t.Intents {
 		if keyRange.Contains(intent.Locks[0].Key) {
 			changes = append(changes, &statepb.TxnChange{Intent: intent})
@@ -81,18 +92,32 @@ func (t *Table) listChanges(keyRange keys.Range) (changes []*statepb.TxnChange) 
 			changes = append(changes, &statepb.TxnChange{Decision: decision})
 		}
 	}
+	for _, fence := range t.ListFences(keyRange) {
+		changes = append(changes, &statepb.TxnChange{Fence: fence.WithRange(fence.Range().Intersect(keyRange))})
+	}
+	first, end := findOverlapping(t.links, keyRange)
+	for _, link := range t.links[first:end] {
+		changes = append(changes, &statepb.TxnChange{Link: link})
+	}
+	if len(t.pendingLinks) > 0 {
+		changes = append(changes, &statepb.TxnChange{PendingLinks: t.pendingLinks})
+	}
 	return changes
 }
 
 // Clone takes constant time.
 func (t *Table) Clone() *Table {
-	if t.GetStats().ByteCount == 0 {
+	if t == nil {
 		return &Table{}
 	}
-	return &Table{t.locks.Clone(), t.decisions.Clone(), t.stats}
+	clone := &Table{stats: t.stats, fences: t.fences, links: t.links, pendingLinks: slices.Clip(t.pendingLinks)}
+	if t.stats.ByteCount > 0 {
+		clone.locks, clone.decisions = t.locks.Clone(), t.decisions.Clone()
+	}
+	return clone
 }
 
-// CopyRange returns the intents and decisions of the partitions in keyRange. It only reads t.
+// CopyRange returns the part of t that concerns keyRange. It only reads t.
 func (t *Table) CopyRange(keyRange keys.Range) *Table {
 	copied := &Table{}
 	for _, change := range t.listChanges(keyRange) {
@@ -134,6 +159,14 @@ func (t *Table) canApply(change *statepb.TxnChange) bool {
 		return change.Intent.Attempt != nil && len(change.Intent.Locks) > 0
 	case change.Decision != nil:
 		return change.Decision.Attempt != nil
+	case change.Fence != nil:
+		return !change.Fence.Range().IsEmpty()
+	case change.Link != nil:
+		first, end := findOverlapping(t.links, keys.Range{Start: change.Link.Start})
+		return first == end && !change.Link.Range().IsEmpty()
+	case change.PendingLinks != nil:
+		_, isValid := decodePendingLinks(change.PendingLinks)
+		return isValid
 	}
 	return change.Release != nil || change.Forget != nil
 }
@@ -156,6 +189,17 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 	case change.Decision != nil:
 		t.decisions.ReplaceOrInsert(decisionItem{change.Decision.Attempt.ID(), change.Decision})
 		t.stats.ByteCount += measureDecision(change.Decision)
+		for _, participant := range change.Decision.Participants {
+			if change.LinkVersion != 0 {
+				t.addLink(change.Decision.Attempt.Home, participant.Key, change.LinkVersion)
+			}
+		}
+	case change.Fence != nil:
+		t.replaceFences(change.Fence)
+	case change.Link != nil:
+		t.links = append(slices.Clip(t.links), change.Link)
+	case change.PendingLinks != nil:
+		t.pendingLinks = append(t.pendingLinks, change.PendingLinks...)
 	case change.Release != nil:
 		id := getReferencedID(change.Release)
 		if released = t.FindIntent(change.Release.Key, id); released != nil {
@@ -163,6 +207,9 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 				t.locks.Delete(lockItem{key: lock.Key, id: id})
 			}
 			t.stats.ByteCount -= measureIntent(released)
+			if change.LinkVersion != 0 {
+				t.addLink(released.Locks[0].Key, released.Attempt.Home, change.LinkVersion)
+			}
 		}
 	default:
 		if removed, isFound := t.decisions.Delete(decisionItem{id: getReferencedID(change.Forget)}); isFound {

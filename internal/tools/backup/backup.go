@@ -94,7 +94,7 @@ func submitRequest(ctx context.Context, store Store, request *pb.Request) (*pb.R
 		return nil, ctx.Err()
 	case response := <-responses:
 		switch response.Outcome {
-		case pb.Outcome_OUTCOME_APPLIED:
+		case pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_CONFLICT:
 			return response, nil
 		case pb.Outcome_OUTCOME_UNKNOWN:
 			return nil, &client.UnknownError{Message: response.Failure.GetMessage()}

@@ -15,7 +15,7 @@ func newDataCommands(options *globalOptions) []*cobra.Command {
 		newPutCommand(options), newDeleteCommand(options), newIncrCommand(options),
 		newTTLCommand(options), newTxnCommand(options),
 		newImportCommand(options), newExportCommand(options), newBackupCommand(options), newArchiveCommand(options),
-		newRestoreCommand(options),
+		addPrefixRestore(options, newRestoreCommand(options)),
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/piece"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/shard/txntable"
@@ -120,6 +121,11 @@ func (s *State) replayLineage(ctx context.Context, base archive.Selection, repor
 	}
 	if err := cmp.Or(replay.traverseFromBase(ctx, base), writer.flush()); err != nil {
 		return err
+	}
+	for _, replayed := range base.Ranges {
+		if kv.CheckRestored(txns.applied.GetTable(), replayed) != nil {
+			return fmt.Errorf("%w: keys of %v were half restored at %s", ErrNotArchived, replayed, FormatTime(s.Time))
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

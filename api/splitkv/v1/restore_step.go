@@ -1,0 +1,71 @@
+package splitkvv1
+
+import (
+	"bytes"
+	"cmp"
+	fmt "fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+const maxRestoreSourceBytes = 256
+
+// Range returns the fenced keys. Its start is not empty.
+func (f *RestoreFence) Range() keys.Range { return newKeyRange(f.GetStart(), f.GetEnd()) }
+
+// WithRange returns a copy of f for other keys, which shares no memory with either argument.
+func (f *RestoreFence) WithRange(r keys.Range) *RestoreFence {
+	moved := f.CloneVT()
+	moved.Start, moved.End, moved.Source = bytes.Clone(r.Start), bytes.Clone(r.End), strings.Clone(f.Source)
+	return moved
+}
+
+// NewFailure returns the failure of a request that has met f, or nil if f is nil.
+func (f *RestoreFence) NewFailure() *Failure {
+	if f == nil {
+		return nil
+	}
+	return &Failure{Reason: Failure_REASON_RESTORING, RetryDelayMs: 1000, Message: fmt.Sprintf(
+		"keys %v are being restored from %s; if that command has stopped, repeat it with --resume", f.Range(), f.Source)}
+}
+
+// Range returns the keys that the link covers.
+func (l *TxnLink) Range() keys.Range { return keys.Range{Start: l.Start, End: l.End} }
+
+// ToLoad returns the unconditional load of the step's records.
+func (s *RestoreStep) ToLoad() *LoadRequest { return &LoadRequest{Records: s.Records} }
+
+func (s *RestoreStep) summarizeWork() WorkSummary {
+	if s.Action == RestoreStep_ACTION_LOAD {
+		return s.ToLoad().summarizeWork()
+	}
+	// A full disk would refuse the loads, so it refuses the fence.
+	return WorkSummary{OnlyDeletes: s.Action != RestoreStep_ACTION_FENCE}
+}
+
+func (s *RestoreStep) validate() error {
+	fenced := s.Fence.Range()
+	switch {
+	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_RELEASE:
+		return fmt.Errorf("restore step has unknown action %v", s.Action)
+	case s.Fence.GetRunId() == 0 || s.Fence.IsCleared || len(s.Fence.Source) > maxRestoreSourceBytes || !utf8.ValidString(s.Fence.Source):
+		return fmt.Errorf("restore step needs a fence with a run_id, a source of at most %d bytes of UTF-8, and no is_cleared", maxRestoreSourceBytes)
+	case (s.Action == RestoreStep_ACTION_LOAD) != (len(s.Records) > 0):
+		return fmt.Errorf("restore step has %d records for %v", len(s.Records), s.Action)
+	case slices.ContainsFunc(s.Records, func(record *Record) bool { return !fenced.Contains(record.GetKey()) }):
+		return fmt.Errorf("restore step has a record outside its range %v", fenced)
+	}
+	return cmp.Or(validateRange(fenced), s.ToLoad().validateRecords(),
+		validateNoUnknownField("RestoreFence", s.Fence.unknownFields), validateNoUnknownField("RestoreStep", s.unknownFields))
+}
+
+// GetDeletedRange returns the range of a range delete, or of the step of a restore that is one.
+func (r *Request) GetDeletedRange() (_ keys.Range, deletesRange bool) {
+	if r.DeleteRange == nil && r.RestoreStep.GetAction() != RestoreStep_ACTION_CLEAR {
+		return keys.Range{}, false
+	}
+	return r.GetWrittenRange()
+}

@@ -1,0 +1,231 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/tools/pointintime"
+)
+
+// A replacement's only durable state is its fences. A run fences all ranges before it clears any, and loads all
+// records before it releases any. So if one fence is cleared and another is gone, only releases remain, and
+// clients may have written the released keys. In every other state, a resumed run starts over.
+
+const parallelReplaceCount = 4
+
+// ErrNeedsForce means that a replacement was refused, and has changed nothing.
+var ErrNeedsForce = errors.New("nothing was changed; --force restores the prefixes regardless")
+
+// ReplaceOptions configures a Replacement.
+type ReplaceOptions struct {
+	Ranges         keys.RangeSet
+	Resume, Force  bool
+	SpoolDirectory string
+	// Notify receives warnings.
+	Notify func(message string)
+}
+
+// Replacement restores ranges of a backup into a running cluster, in place of their records.
+type Replacement struct {
+	ReplaceOptions
+	store Store
+	// fence has no range.
+	fence     *pb.RestoreFence
+	source    *Verified
+	isForeign bool
+	// laterTxns is nil unless source is the cluster's own archive.
+	laterTxns *pointintime.LaterTxns
+	spool     *batchSpool
+}
+
+// NewReplacement checks whether the ranges have an unfinished restore. ReadBackup and Run must follow, and then Close.
+func NewReplacement(ctx context.Context, store Store, options ReplaceOptions) (*Replacement, error) {
+	const runBits = 32
+	digest := sha256.Sum256(fmt.Append(nil, options.Ranges))
+	r := &Replacement{ReplaceOptions: options, store: store, fence: &pb.RestoreFence{RestoreId: binary.BigEndian.Uint64(digest[:]), RunId: 1}}
+	status, err := r.runStep(ctx, pb.RestoreStep_ACTION_READ)
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Fences) == 0 && r.Resume {
+		return nil, fmt.Errorf("%w: no restore of %v is unfinished", ErrResumeMismatch, r.Ranges)
+	}
+	for _, fence := range status.Fences {
+		if !r.Resume || fence.RestoreId != r.fence.RestoreId {
+			return nil, fmt.Errorf("%w: %s and the same prefixes", ErrInUse, fence.NewFailure().Message)
+		}
+		r.fence.RunId = max(r.fence.RunId, fence.RunId)
+	}
+	r.fence.RunId = (r.fence.RunId>>runBits+1)<<runBits | rand.Uint64N(1<<runBits)
+	r.spool, err = newBatchSpool(r.SpoolDirectory)
+	return r, err
+}
+
+// Close frees the temporary file.
+func (r *Replacement) Close() { r.spool.close() }
+
+// ReadBackup verifies source, a result of Open, and copies its records, so that Run writes only verified ones.
+func (r *Replacement) ReadBackup(ctx context.Context, source *Verified, clusterID string, progress *Progress) error {
+	r.source, r.fence.Source = source, "the state of "+source.Manifest.StartedAt.UTC().Format(time.RFC3339Nano)
+	var minVersion uint64 // The shards have passed the versions of their own backup.
+	if r.isForeign = source.Manifest.ClusterID != clusterID; r.isForeign {
+		if !r.Force {
+			return fmt.Errorf("the backup is of cluster %q, and this is cluster %q: %w", source.Manifest.ClusterID, clusterID, ErrNeedsForce)
+		}
+		minVersion = source.drawEpochStart()
+	} else if source.replayed != nil {
+		r.laterTxns = source.replayed.NewLaterTxns(r.Ranges)
+	}
+	recordCounts := make([]int, len(r.Ranges))
+	err := source.ReadRecords(ctx, keys.Range{}, func(block []*pb.Record) (err error) {
+		for _, record := range block {
+			record.Version, record.ExpiresAtMicros = minVersion, min(record.ExpiresAtMicros, pb.MaxExpiryMicros)
+		}
+		for index, replaced := range r.Ranges {
+			records, previousBytes := selectRecords(block, replaced), r.spool.byteCount
+			err, recordCounts[index] = cmp.Or(err, r.spool.addRecords(records)), recordCounts[index]+len(records)
+			progress.add(len(records), int(r.spool.byteCount-previousBytes))
+		}
+		return err
+	})
+	for index, recordCount := range recordCounts {
+		if recordCount == 0 && err == nil {
+			r.Notify(fmt.Sprintf("Warning: %s has no record in %v, so its restore only deletes.", r.fence.Source, r.Ranges[index]))
+		}
+	}
+	return err
+}
+
+func selectRecords(ascending []*pb.Record, within keys.Range) []*pb.Record {
+	rest := ascending[sort.Search(len(ascending), func(index int) bool { return bytes.Compare(ascending[index].Key, within.Start) >= 0 }):]
+	return rest[:sort.Search(len(rest), func(index int) bool { return !within.Contains(rest[index].Key) })]
+}
+
+// Run replaces the records. If it is interrupted, the ranges stay fenced.
+func (r *Replacement) Run(ctx context.Context, progress *Progress) error {
+	err := r.replaceRecords(ctx, progress)
+	if err == nil {
+		_, err = r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
+	}
+	if err != nil && !errors.Is(err, ErrNeedsForce) && !errors.Is(err, ErrInUse) && !errors.Is(err, ErrResumeMismatch) {
+		r.Notify("The prefixes may reject all requests until this command is repeated with --resume.")
+	}
+	return err
+}
+
+func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) error {
+	status, err := r.runStep(ctx, pb.RestoreStep_ACTION_TAKE_OVER)
+	if err != nil {
+		return err
+	}
+	var fenced keys.RangeSet
+	var cleared *pb.RestoreFence
+	for _, fence := range status.Fences {
+		if fenced = append(fenced, fence.Range()); fence.IsCleared {
+			cleared = fence
+		}
+	}
+	hasGap := slices.ContainsFunc(r.Ranges, func(replaced keys.Range) bool { return len(fenced.ListGaps(replaced)) > 0 })
+	switch {
+	case len(fenced) == 0 && r.Resume:
+		return fmt.Errorf("%w: another command has finished the restore", ErrResumeMismatch)
+	case cleared == nil:
+		err = r.fenceRanges(ctx, status)
+	case cleared.Source != r.fence.Source && (hasGap || !r.Force):
+		return fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
+	case hasGap:
+		return nil
+	}
+	if err == nil {
+		status, err = r.runStep(ctx, pb.RestoreStep_ACTION_CLEAR)
+	}
+	if err == nil {
+		return r.loadRecords(ctx, progress)
+	}
+	// A refusal before the first clear has changed no record.
+	isRefused := errors.Is(err, ErrNeedsForce) || errors.Is(err, ErrInUse) || isRejected(err, client.ReasonDiskFull, client.ReasonInvalid)
+	if isRefused && cleared == nil && !slices.ContainsFunc(status.Fences, (*pb.RestoreFence).GetIsCleared) {
+		_, releaseErr := r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
+		return cmp.Or(releaseErr, err)
+	}
+	return err
+}
+
+// fenceRanges checks the transactions twice: first so that the usual refusal fails no request, and then under the fences.
+func (r *Replacement) fenceRanges(ctx context.Context, status *pb.RestoreStatus) (err error) {
+	if !r.Force {
+		err = r.checkTransactions(ctx, status.Links)
+	}
+	if err == nil {
+		status, err = r.runStep(ctx, pb.RestoreStep_ACTION_FENCE)
+	}
+	if err == nil {
+		err = r.checkTransactions(ctx, status.Links)
+	}
+	return err
+}
+
+// runStep sends action to every shard of the ranges, in key order, and joins their statuses, also before an error.
+func (r *Replacement) runStep(ctx context.Context, action pb.RestoreStep_Action) (*pb.RestoreStatus, error) {
+	status := &pb.RestoreStatus{}
+	for _, rest := range r.Ranges {
+		for hasRest := true; hasRest; hasRest = len(rest.Start) > 0 {
+			response, err := r.sendStep(ctx, action, rest, nil)
+			if err != nil {
+				return status, err
+			}
+			status.Fences, status.Links = append(status.Fences, response.RestoreStatus.Fences...), append(status.Links, response.RestoreStatus.Links...)
+			rest.Start = response.NextStart
+		}
+	}
+	return status, nil
+}
+
+// sendStep repeats no step whose outcome is unknown, because a late clear would delete loaded records.
+func (r *Replacement) sendStep(ctx context.Context, action pb.RestoreStep_Action, span keys.Range, records []*pb.Record) (response *pb.Response, _ error) {
+	err := repeatWhileOverloaded(ctx, func() (err error) {
+		if err = ctx.Err(); err == nil {
+			response, err = submitRequest(ctx, r.store, &pb.Request{RestoreStep: &pb.RestoreStep{Action: action, Fence: r.fence.WithRange(span), Records: records}})
+		}
+		return err
+	})
+	if response.GetOutcome() == pb.Outcome_OUTCOME_CONFLICT {
+		return nil, fmt.Errorf("%w: another restore has taken over keys of %v", ErrInUse, span)
+	}
+	return response, err
+}
+
+func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error {
+	progress.TotalBytes.Store(r.spool.byteCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReplaceCount)
+	err := r.spool.visitBatches(func(records []*pb.Record, byteCount int) error {
+		group.Go(func() error {
+			for rest, end := records, keys.Successor(records[len(records)-1].Key); len(rest) > 0; {
+				response, err := r.sendStep(ctx, pb.RestoreStep_ACTION_LOAD, keys.Range{Start: rest[0].Key, End: end}, rest)
+				if err != nil {
+					return err
+				}
+				rest = rest[response.LoadedCount:]
+			}
+			progress.add(len(records), byteCount)
+			return nil
+		})
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err)
+}
