@@ -93,13 +93,14 @@ func (c *cluster) newProcess(listIndex int, arguments ...string) *exec.Cmd {
 	return exec.Command(c.binary, arguments...)
 }
 
-// readCPUSeconds sums over the nodes that still run.
-func (c *cluster) readCPUSeconds() (seconds float64) {
+// readUsage sums over the nodes that still run.
+func (c *cluster) readUsage() (cpuSeconds, writtenMiB float64) {
 	for _, node := range c.nodes {
 		if process, err := procfs.NewProc(node.Process.Pid); err == nil {
 			stat, _ := process.Stat()
-			seconds += stat.CPUTime()
+			io, _ := process.IO()
+			cpuSeconds, writtenMiB = cpuSeconds+stat.CPUTime(), writtenMiB+float64(io.WriteBytes)/(1<<20)
 		}
 	}
-	return seconds
+	return cpuSeconds, writtenMiB
 }

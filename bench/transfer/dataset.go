@@ -40,17 +40,18 @@ func (d dataset) getValue(index int) []byte {
 	return base64.StdEncoding.AppendEncode(nil, raw)[:d.valueBytes]
 }
 
-func (d dataset) writeFile(path string, isSorted bool) error {
+// writeFile writes the records from firstIndex up to endIndex.
+func (d dataset) writeFile(path string, firstIndex, endIndex int, isSorted bool) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	output := bufio.NewWriterSize(file, 1<<20)
-	for lineIndex, index := range rand.Perm(d.recordCount) {
+	for lineIndex, index := range rand.Perm(endIndex - firstIndex) {
 		if isSorted {
 			index = lineIndex
 		}
-		fmt.Fprintf(output, "{\"key\":\"%s\",\"value\":\"%s\"}\n", d.getKey(index), d.getValue(index))
+		fmt.Fprintf(output, "{\"key\":\"%s\",\"value\":\"%s\"}\n", d.getKey(firstIndex+index), d.getValue(firstIndex+index))
 	}
 	return errors.Join(output.Flush(), file.Sync(), file.Close())
 }

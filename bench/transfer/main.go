@@ -9,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -18,6 +21,7 @@ var (
 	directory    = flag.String("directory", "", "parent of the input, the spool and the nodes' data (default: the temporary directory)")
 	mebibytes    = flag.Float64("mib", 256, "size of the keys and values")
 	valueBytes   = flag.Int("value-bytes", 256, "size of each random value")
+	fileCount    = flag.Int("files", 1, "input files of separate key ranges, each with a command of its own")
 	isSorted     = flag.Bool("sorted", true, "write the input in key order")
 	nodeCount    = flag.Int("nodes", 3, "nodes")
 	shardCount   = flag.Int("shards", 16, "shards, from 1 to 1000")
@@ -41,13 +45,21 @@ func runBenchmark() error {
 	}
 	defer os.RemoveAll(workDirectory)
 	data := dataset{recordCount: int(*mebibytes * (1 << 20) / float64(keyBytes+*valueBytes)), valueBytes: *valueBytes}
-	inputPath := filepath.Join(workDirectory, "input.jsonl")
-	if err := data.writeFile(inputPath, *isSorted); err != nil {
+	var writers errgroup.Group
+	var imports step
+	for index := range *fileCount {
+		path := filepath.Join(workDirectory, fmt.Sprint(index, ".jsonl"))
+		imports = append(imports, []string{"import", path})
+		writers.Go(func() error {
+			return data.writeFile(path, index*data.recordCount / *fileCount, (index+1)*data.recordCount / *fileCount, *isSorted)
+		})
+	}
+	if err := writers.Wait(); err != nil {
 		return err
 	}
 	for range *repeatCount {
 		for binary := range strings.SplitSeq(*binaries, ",") {
-			if err := measureBinary(binary, workDirectory, inputPath, data); err != nil {
+			if err := measureBinary(binary, workDirectory, imports, data); err != nil {
 				return err
 			}
 		}
@@ -55,36 +67,57 @@ func runBenchmark() error {
 	return nil
 }
 
-func measureBinary(binary, workDirectory, inputPath string, data dataset) error {
+// step holds the arguments of commands that run at once.
+type step [][]string
+
+func measureBinary(binary, workDirectory string, imports step, data dataset) error {
 	backupPath := filepath.Join(workDirectory, "backup")
 	defer os.RemoveAll(backupPath)
 	if !*measuresCopy {
-		return measureCommands(binary, workDirectory, data, []string{"import", inputPath})
+		return measureSteps(binary, workDirectory, data, imports)
 	}
-	if err := measureCommands(binary, workDirectory, data, []string{"import", inputPath}, []string{"backup", backupPath}); err != nil {
+	if err := measureSteps(binary, workDirectory, data, imports, step{{"backup", backupPath}}); err != nil {
 		return err
 	}
-	return measureCommands(binary, workDirectory, data, []string{"restore", backupPath})
+	return measureSteps(binary, workDirectory, data, step{{"restore", backupPath}})
 }
 
-// measureCommands runs commands on a new cluster, which must then hold data.
-func measureCommands(binary, workDirectory string, data dataset, commands ...[]string) error {
+// measureSteps runs steps on a new cluster, which must then hold data.
+func measureSteps(binary, workDirectory string, data dataset, steps ...step) error {
 	c := &cluster{binary: binary, directory: filepath.Join(workDirectory, "cluster")}
 	defer c.stopNodes()
 	if err := c.startNodes(); err != nil {
 		return err
 	}
-	for _, arguments := range commands {
-		command, startedAt, nodeSeconds := c.newCommand(arguments...), time.Now(), c.readCPUSeconds()
-		stopProbe := startProbe(c.endpoints)
-		output, err := command.CombinedOutput()
-		seconds, state := time.Since(startedAt).Seconds(), command.ProcessState
-		probeResult := stopProbe()
-		if err != nil {
-			return fmt.Errorf("%v: %w: %s", arguments, err, output)
+	for _, next := range steps {
+		if err := c.measureStep(next); err != nil {
+			return err
 		}
-		fmt.Printf("%s %s: %.0f MiB/s, %.2f s; CPU: command %.1f s, nodes %.1f s; %s\n", binary, arguments[0],
-			*mebibytes/seconds, seconds, (state.UserTime() + state.SystemTime()).Seconds(), c.readCPUSeconds()-nodeSeconds, probeResult)
 	}
 	return data.checkCluster(c.endpoints)
+}
+
+func (c *cluster) measureStep(commands step) error {
+	var group errgroup.Group
+	var commandNanoseconds atomic.Int64
+	stopProbe := startProbe(c.endpoints)
+	startSeconds, startMiB := c.readUsage()
+	startedAt := time.Now()
+	for _, arguments := range commands {
+		group.Go(func() error {
+			command := c.newCommand(arguments...)
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("%v: %w: %s", arguments, err, output)
+			}
+			commandNanoseconds.Add(int64(command.ProcessState.UserTime() + command.ProcessState.SystemTime()))
+			return nil
+		})
+	}
+	err, seconds := group.Wait(), time.Since(startedAt).Seconds()
+	endSeconds, endMiB := c.readUsage()
+	if probeResult := stopProbe(); err == nil {
+		fmt.Printf("%s %s: %.0f MiB/s; CPU: command %.1f s, nodes %.1f s; disk %.0f MiB/s; %s\n", c.binary, commands[0][0], *mebibytes/seconds,
+			time.Duration(commandNanoseconds.Load()).Seconds(), endSeconds-startSeconds, (endMiB-startMiB)/seconds, probeResult)
+	}
+	return err
 }
