@@ -82,7 +82,7 @@ func sumNodeCPUSeconds() (seconds float64) {
 
 // waitUntilIdle lets the flushes, compactions and deletions of one step end before the next.
 func waitUntilIdle() {
-	const interval, maxIdleCoreCount = 4 * time.Second, 0.2
+	const interval, maxIdleCoreCount = 3 * time.Second, 0.2
 	for isIdle := false; !isIdle; {
 		startSeconds := sumNodeCPUSeconds()
 		time.Sleep(interval)

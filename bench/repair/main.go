@@ -64,6 +64,7 @@ func run(ctx context.Context) (err error) {
 	var childID uint64
 	for _, step := range []func() error{
 		func() error { return errors.Join(c.addSpareNode(ctx), loadRows(ctx, store)) },
+		func() error { waitUntilIdle(); return nil }, // An idle store flushes after a few seconds.
 		c.measurePlainCopy,
 		func() error { return c.measureIdleMove(ctx, "idle", shardID, 2, 3) },
 		func() error {

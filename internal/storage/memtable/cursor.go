@@ -18,6 +18,8 @@ type Cursor struct {
 	lastKey    []byte
 	batch      []cursorRow // the rows of batchArray that Next has not returned
 	batchArray [batchRowCount]cursorRow
+	// These are the key positions of the last two rows that Next has returned.
+	previousPosition, lastPosition position
 }
 
 type runCursor struct {
@@ -27,8 +29,9 @@ type runCursor struct {
 }
 
 type cursorRow struct {
-	key     []byte
-	version version
+	key         []byte
+	version     version
+	keyPosition position
 }
 
 // NewCursor returns a cursor over the keys in [start, end). Where views share
@@ -59,9 +62,12 @@ func (c *Cursor) Next() (key, value []byte) {
 		}
 	}
 	row := c.batch[0]
-	c.batch = c.batch[1:]
+	c.batch, c.previousPosition, c.lastPosition = c.batch[1:], c.lastPosition, row.keyPosition
 	return row.key, getPayload(row.version)
 }
+
+// IsInInsertionOrder reports whether the last key of Next was inserted after the one before. It is arbitrary for keys of two views.
+func (c *Cursor) IsInInsertionOrder() bool { return c.lastPosition > c.previousPosition }
 
 func (c *Cursor) fillBatch() {
 	batch := c.batchArray[:0]
@@ -76,7 +82,7 @@ func (c *Cursor) fillBatch() {
 			if hiddenCount := c.countHiddenKeys(minimum, newest); hiddenCount > 0 {
 				stepCount = hiddenCount
 			} else {
-				batch = append(batch, cursorRow{minimum.key, view.table.versions.load(newest)})
+				batch = append(batch, cursorRow{minimum.key, view.table.versions.load(newest), p})
 			}
 		}
 		if len(minimum.positions) > prefetchDistance {

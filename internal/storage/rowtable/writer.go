@@ -23,6 +23,11 @@ const (
 	minFileBytes    = TargetFileBytes / 4
 	maxFileBytes    = TargetFileBytes * 2
 
+	// A file ends after this many rows and bytes that were inserted in key order. Their load will
+	// continue behind them, and tables that overlap no other are ingested below level 0 and never compacted.
+	minLoadedRowCount = 16
+	minLoadedBytes    = 256 << 10
+
 	// progressStepCount is the number of steps in which a flush reports its progress.
 	progressStepCount = 256
 )
@@ -81,6 +86,8 @@ type flushWriter struct {
 	file       File // that of the last of tables
 
 	keyCount, rowCount, nextReportCount int
+	// The last orderedRowCount rows, of orderedBytes, were inserted in key order.
+	orderedRowCount, orderedBytes int
 }
 
 // WriteTables returns the finished files of flush, which are disjoint and in key order.
@@ -116,6 +123,7 @@ func (f *flushWriter) getNextKey() []byte { return f.deletions.GetLowestKey(f.ke
 
 func (f *flushWriter) startFile() error {
 	path, file, err := f.CreateFile(len(f.tables))
+	f.orderedRowCount, f.orderedBytes = f.countOrderedRows()
 	f.file, f.tables = file, append(f.tables, Table{Path: path, FirstKey: f.getNextKey()})
 	for f.hasReachedExtraBound(f.getNextKey()) {
 		f.ExtraBounds = f.ExtraBounds[1:]
@@ -138,6 +146,18 @@ func (f *flushWriter) finishFile(end []byte) error {
 
 func (f *flushWriter) hasReachedExtraBound(key []byte) bool {
 	return len(f.ExtraBounds) > 0 && bytes.Compare(f.ExtraBounds[0], key) <= 0
+}
+
+// countOrderedRows describes the written rows whose order of insertion the next row continues.
+func (f *flushWriter) countOrderedRows() (rowCount, byteCount int) {
+	if !f.cursor.IsInInsertionOrder() {
+		return 0, 0
+	}
+	return f.orderedRowCount, f.orderedBytes
+}
+
+func (f *flushWriter) followsLoad() bool {
+	return f.orderedRowCount >= minLoadedRowCount && f.orderedBytes >= minLoadedBytes && !f.cursor.IsInInsertionOrder()
 }
 
 // writeTable writes the rows up to the next bound: one file, unless ExtraBounds divide it.
@@ -164,7 +184,7 @@ func (f *flushWriter) writeTable() error {
 		if byteCount > int64(len(divisions)+1)*TargetFileBytes {
 			divisions = append(divisions, bytes.Clone(f.key))
 		}
-		for f.hasReachedExtraBound(f.key) {
+		for followsLoad := f.followsLoad(); followsLoad || f.hasReachedExtraBound(f.key); followsLoad = false {
 			if err := f.finishFile(end); err != nil {
 				return err
 			}
@@ -174,6 +194,8 @@ func (f *flushWriter) writeTable() error {
 			}
 		}
 		err = f.file.Add(f.key, f.value)
+		orderedRowCount, orderedBytes := f.countOrderedRows()
+		f.orderedRowCount, f.orderedBytes = orderedRowCount+1, orderedBytes+len(f.key)+len(f.value)
 		f.key, f.value = f.cursor.Next()
 		if f.rowCount++; err == nil && f.rowCount > f.nextReportCount {
 			f.nextReportCount = f.rowCount + f.keyCount/progressStepCount
