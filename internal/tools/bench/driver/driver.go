@@ -9,9 +9,7 @@ package driver
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"sync"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,10 +19,10 @@ import (
 )
 
 const (
-	// A lane sleeps within these bounds. The lower one trades up to that much
+	// A worker sleeps within these bounds. The lower one trades up to that much
 	// reported latency for fewer wake-ups.
 	minSleep, maxSleep = 200 * time.Microsecond, 5 * time.Millisecond
-	// maxBurst is the most requests that a lane sends before it checks responses.
+	// maxBurst is the most requests that a lane sends before its worker checks responses.
 	maxBurst = 256
 	// lostResponseTimeout is how long past its timeout a request may stay unanswered.
 	lostResponseTimeout = 30 * time.Second
@@ -94,157 +92,14 @@ func (o *Options) getSurgeRate(now time.Duration) float64 {
 // request has been checked and recorded, or at once if ctx ends.
 func Run(ctx context.Context, options Options, stop <-chan struct{}) error {
 	laneCount := len(options.Generators)
+	workerCount := min(laneCount, runtime.GOMAXPROCS(0))
 	var group errgroup.Group
-	for index := range laneCount {
-		saleIndex := index / workload.GeneratorCount
-		l := &lane{
-			options:     &options,
-			generator:   options.Generators[index],
-			firstRegion: saleIndex * workload.RegionCount,
-			source:      *rand.NewPCG(^options.Seed, uint64(index)),
-			maxInFlight: max(1, options.MaxInFlight/laneCount),
-			callerCount: (options.CallerCount + index) / laneCount,
+	for workerIndex := range workerCount {
+		w := &worker{options: &options}
+		for index := workerIndex; index < laneCount; index += workerCount {
+			w.addLane(index)
 		}
-		l.random = rand.New(&l.source)
-		for client := index % len(options.Clients); client < len(options.Clients); client += laneCount {
-			l.clients = append(l.clients, options.Clients[client])
-		}
-		group.Go(func() error { return l.run(ctx, stop) })
+		group.Go(func() error { return w.run(ctx, stop) })
 	}
 	return group.Wait()
-}
-
-// lane drives one generator. Clients only queue responses for it, so the
-// generator and its checker stay on one goroutine.
-type lane struct {
-	options     *Options
-	generator   Generator
-	clients     []Client
-	firstRegion int
-	source      rand.PCG // by value, as in a Generator
-	random      *rand.Rand
-	maxInFlight int
-	callerCount int
-
-	nextArrival   time.Duration
-	inFlightCount int
-	samples       []sample
-	spare         []completion
-
-	mutex     sync.Mutex
-	completed []completion
-}
-
-type completion struct {
-	operation             *workload.Operation
-	response              *pb.Response
-	client                Client
-	scheduled, start, end time.Duration
-}
-
-func (l *lane) run(ctx context.Context, stop <-chan struct{}) error {
-	const never = time.Duration(1 << 62)
-	stopTime := never
-	for l.scheduleArrival(); l.nextArrival < stopTime || l.inFlightCount > 0; {
-		now := l.options.GetTime()
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		select {
-		case <-stop:
-			stopTime = min(stopTime, now)
-		default:
-		}
-		if now-stopTime > 2*l.options.Timeout+lostResponseTimeout {
-			return fmt.Errorf("%d requests got no response although their timeout of %v has passed",
-				l.inFlightCount, l.options.Timeout)
-		}
-		isBehind := l.sendArrivals(min(now, stopTime))
-		l.checkResponses()
-		if !isBehind {
-			time.Sleep(min(max(l.nextArrival-l.options.GetTime(), minSleep), maxSleep))
-		}
-	}
-	return nil
-}
-
-func (l *lane) scheduleArrival() {
-	drawGap := func(rate float64) time.Duration {
-		return time.Duration(l.random.ExpFloat64() * workload.GeneratorCount / rate * float64(time.Second))
-	}
-	if l.options.hasSurgeEnded(l.nextArrival) {
-		l.nextArrival += drawGap(l.options.BaseRate)
-	} else if l.nextArrival >= l.options.SurgeTime {
-		l.nextArrival += drawGap(l.options.getSurgeRate(l.nextArrival))
-	} else if l.nextArrival += drawGap(l.options.BaseRate); l.nextArrival > l.options.SurgeTime {
-		l.nextArrival = l.options.SurgeTime + drawGap(l.options.SurgeRate)
-	}
-}
-
-// sendArrivals sends requests scheduled before limit, and reports whether more can be sent at once.
-func (l *lane) sendArrivals(limit time.Duration) (isBehind bool) {
-	for range maxBurst {
-		if l.nextArrival >= limit {
-			return false
-		}
-		scheduled, start := l.nextArrival, l.options.GetTime()
-		switch {
-		case l.options.CallerCount > 0 && scheduled >= l.options.SurgeTime && !l.options.hasSurgeEnded(scheduled):
-			for l.inFlightCount < l.callerCount {
-				l.sendRequest(start, start)
-			}
-			l.nextArrival = limit
-			return false
-		case start-scheduled > l.options.Timeout:
-			l.samples = append(l.samples, sample{class: classUnsent, scheduled: scheduled, start: start, end: start})
-		case l.inFlightCount >= l.maxInFlight:
-			return false
-		default:
-			l.sendRequest(scheduled, start)
-		}
-		l.scheduleArrival()
-	}
-	return true
-}
-
-func (l *lane) sendRequest(scheduled, start time.Duration) {
-	l.submitOperation(l.generator.BeginOperation(start), l.clients[l.random.IntN(len(l.clients))], scheduled, start)
-}
-
-func (l *lane) submitOperation(operation *workload.Operation, client Client, scheduled, start time.Duration) {
-	l.inFlightCount++
-	client.Submit(&operation.Request, l.options.Timeout, func(response *pb.Response) {
-		end := l.options.GetTime()
-		l.mutex.Lock()
-		l.completed = append(l.completed, completion{operation, response, client, scheduled, start, end})
-		l.mutex.Unlock()
-	})
-}
-
-func (l *lane) checkResponses() {
-	l.mutex.Lock()
-	completed := l.completed
-	l.completed = l.spare
-	l.mutex.Unlock()
-	for _, c := range completed {
-		l.generator.EndOperation(c.operation, c.response, c.end)
-		l.samples = append(l.samples, sample{
-			class:     classifyResponse(c.operation.Request.IsWrite(), c.response.Outcome),
-			region:    l.firstRegion + c.operation.Region,
-			scheduled: c.scheduled, start: c.start, end: c.end,
-			failure: c.response.Failure,
-		})
-		if next := c.operation.Next; next != nil {
-			// Its latency includes that of the request that it follows.
-			l.submitOperation(next, c.client, c.scheduled, c.start)
-		}
-		l.generator.ReleaseOperation(c.operation)
-	}
-	l.inFlightCount -= len(completed)
-	clear(completed)
-	l.spare = completed[:0]
-	if len(l.samples) > 0 {
-		l.options.Recorder.addSamples(l.samples)
-		l.samples = l.samples[:0]
-	}
 }
