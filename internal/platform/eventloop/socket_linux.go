@@ -23,6 +23,10 @@ type Socket struct {
 	handleReadiness ReadinessHandler
 	isWoken         atomic.Bool
 
+	// These serve the socket until a loop adopts it.
+	raw                         syscall.RawConn
+	blockingRead, blockingWrite blockingCall
+
 	// turnMutex is held during a turn, and guards the fields above mutex.
 	turnMutex sync.Mutex
 	// isDone says that handleReadiness has returned true.
@@ -53,12 +57,14 @@ var turnBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 // NewSocket wraps connection.
 func NewSocket(connection *net.TCPConn) *Socket {
 	s := &Socket{Conn: connection}
+	s.raw, _ = connection.SyscallConn() // Fails only for a nil connection.
+	s.blockingRead.tryTransfer, s.blockingWrite.tryTransfer = s.blockingRead.tryRead, s.blockingWrite.tryWrite
 	s.backlogEmpty.L = &s.mutex
 	return s
 }
 
 // SyscallConn gives access to a socket that no loop has adopted.
-func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.Conn.(*net.TCPConn).SyscallConn() }
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
 
 // Wake schedules a turn of an adopted socket, unless it is done.
 func (s *Socket) Wake() {
@@ -96,13 +102,7 @@ func (s *Socket) TryTurn() {
 // then gets another turn once it has.
 func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.loop == nil {
-		count, err := s.Conn.Read(buffer)
-		if s.CheckRead != nil {
-			if err := s.CheckRead(count); err != nil {
-				return 0, err
-			}
-		}
-		return count, err
+		return s.readBlocking(buffer)
 	}
 	if len(s.unread) == 0 {
 		if len(buffer) >= len(s.turnBuffer) {
@@ -127,7 +127,7 @@ func (s *Socket) readOnce(buffer []byte) (int, error) {
 		s.Yield()
 		return 0, ErrWouldBlock
 	}
-	count, errno := s.transfer(unix.SYS_READ, buffer)
+	count, errno := transferBytes(unix.SYS_READ, s.descriptor, buffer)
 	s.hasRead, s.isReadable = true, count == len(buffer) || s.hasHungUp
 	switch {
 	case errno == unix.EAGAIN:
@@ -183,8 +183,8 @@ func (s *Socket) queryKernel(query func(descriptor int)) {
 	defer s.mutex.Unlock()
 	if s.loop != nil {
 		query(s.descriptor)
-	} else if raw, err := s.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { query(int(descriptor)) })
+	} else {
+		_ = s.raw.Control(func(descriptor uintptr) { query(int(descriptor)) })
 	}
 }
 
@@ -194,7 +194,7 @@ func (s *Socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	if s.loop == nil {
 		s.mutex.Unlock()
-		return s.Conn.Write(data)
+		return s.runCall(&s.blockingWrite, "write", s.raw.Write, data)
 	}
 	defer s.mutex.Unlock()
 	rest := data
@@ -226,7 +226,7 @@ func (s *Socket) WaitForBacklog() {
 
 // writeOnce returns the part of data that is left to write.
 func (s *Socket) writeOnce(data []byte) []byte {
-	count, errno := s.transfer(unix.SYS_WRITE, data)
+	count, errno := transferBytes(unix.SYS_WRITE, s.descriptor, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		s.writeError = os.NewSyscallError("write", errno)
 	}
@@ -236,9 +236,9 @@ func (s *Socket) writeOnce(data []byte) []byte {
 	return data[count:]
 }
 
-// transfer skips the scheduler's bookkeeping, because the descriptor never blocks.
-func (s *Socket) transfer(call uintptr, buffer []byte) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall(call, uintptr(s.descriptor),
+// transferBytes skips the scheduler's bookkeeping, because the descriptor never blocks.
+func transferBytes(call uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall(call, uintptr(descriptor),
 		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
 	if errno != 0 {
 		return 0, errno
