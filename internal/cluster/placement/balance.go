@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -67,31 +65,21 @@ func (p *planner) balanceBytes() {
 	if slices.ContainsFunc(p.shards, func(s *shard) bool { return s.Load == nil }) {
 		return // The nodes' totals are unknown.
 	}
-	minBytes := int64(math.MaxInt64)
-	for _, n := range p.nodes {
-		if n.isAvailable() {
-			minBytes = min(minBytes, n.dataBytes)
-		}
+	getMinGap := func(s *shard, from *node) int64 {
+		// Sizes differ, so the threshold lies between two and three shards.
+		return max(minImbalance*s.getDataBytes()-s.getDataBytes()/2, from.dataBytes/imbalanceDivisor, minImbalanceBytes)
 	}
-	p.targets = nil
-	for _, s := range p.shards {
-		byteCount := s.getDataBytes()
-		for index := 0; byteCount > 0 && index < len(s.voters) && s.isIdle(); index++ {
-			from := s.voters[index]
-			// Sizes differ, so the threshold lies between two and three shards.
-			limit := from.dataBytes - max(minImbalance*byteCount-byteCount/2, from.dataBytes/imbalanceDivisor, minImbalanceBytes)
+	p.moveFollowers(followerRule{
+		reason:  ReasonBalance,
+		getSize: func(n *node) int64 { return n.dataBytes },
+		canLeave: func(s *shard, from *node, maxGap int64) bool {
 			// A node with one large shard must not give away all its small ones.
-			if from == s.leader || minBytes > limit || 2*byteCount*int64(from.replicaCount) < from.dataBytes {
-				continue
-			}
-			if p.targets == nil {
-				p.indexTargets(func(a, b *node) int { return cmp.Or(cmp.Compare(a.dataBytes, b.dataBytes), compareReplicaCounts(a, b)) }, acceptAnyNode)
-			}
-			if to := p.targets.findEquivalent(s, from); to != nil && to.dataBytes <= limit && isHarmless(s, MoveReplica, from, to) {
-				p.start(s, MoveReplica, from, to, ReasonBalance)
-			}
-		}
-	}
+			return s.getDataBytes() > 0 && maxGap >= getMinGap(s, from) && 2*s.getDataBytes()*int64(from.replicaCount) >= from.dataBytes
+		},
+		allow: func(s *shard, from, to *node) bool {
+			return from.dataBytes-to.dataBytes >= getMinGap(s, from) && isHarmless(s, MoveReplica, from, to)
+		},
+	})
 }
 
 // scatter evens out the counts of the shards that overlap scope.
@@ -107,7 +95,14 @@ type spreadPolicy func(s *shard, kind Kind, from, to *node, fromCount, toCount i
 
 func (p *planner) spread(scope keys.Range, reason Reason, allow spreadPolicy) {
 	p.setScope(scope)
-	p.spreadReplicas(reason, allow)
+	p.moveFollowers(followerRule{
+		reason:   reason,
+		getSize:  func(n *node) int64 { return int64(n.scopedReplicaCount) },
+		canLeave: func(s *shard, _ *node, maxGap int64) bool { return s.inScope && maxGap >= minScatterImbalance },
+		allow: func(s *shard, from, to *node) bool {
+			return allow(s, MoveReplica, from, to, from.scopedReplicaCount, to.scopedReplicaCount)
+		},
+	})
 	for _, s := range p.shards {
 		if !s.inScope || !s.isIdle() {
 			continue
@@ -141,48 +136,6 @@ func (s *Shard) overlaps(scope keys.Range) bool {
 	return s.ShardID() != ids.SystemShard && s.Range().Overlaps(scope)
 }
 
-func (p *planner) spreadReplicas(reason Reason, allow spreadPolicy) {
-	// Only a node at or above its zone's mean gives up a replica. Otherwise a
-	// node could shed one early in the pass and need it back later.
-	type total struct{ nodeCount, replicaCount int }
-	totals := map[string]total{}
-	var emptiest *node
-	for _, n := range p.nodes {
-		if n.isAvailable() {
-			sum := totals[n.Zone]
-			totals[n.Zone] = total{sum.nodeCount + 1, sum.replicaCount + n.scopedReplicaCount}
-			if emptiest == nil || n.scopedReplicaCount < emptiest.scopedReplicaCount {
-				emptiest = n
-			}
-		}
-	}
-	if emptiest == nil {
-		return
-	}
-	minCount := emptiest.scopedReplicaCount
-	for _, s := range p.shards {
-		if !s.inScope || !s.isIdle() {
-			continue
-		}
-		for _, from := range s.voters {
-			if from == s.leader || from.scopedReplicaCount-minCount < minScatterImbalance {
-				continue
-			}
-			if sum := totals[from.Zone]; from.scopedReplicaCount*sum.nodeCount < sum.replicaCount {
-				continue
-			}
-			if p.targets == nil {
-				p.indexTargets(compareReplicaCounts, acceptAnyNode)
-			}
-			to := p.targets.findEquivalent(s, from)
-			if to != nil && allow(s, MoveReplica, from, to, from.scopedReplicaCount, to.scopedReplicaCount) &&
-				p.start(s, MoveReplica, from, to, reason) {
-				break
-			}
-		}
-	}
-}
-
 // AssignNodes chooses the voters of shardCount new shards among nodes, whose
 // IDs must be 1 to len(nodes). The first voter of each shard is its first leader.
 func AssignNodes(nodes []*pb.Node, shardCount int) [][]ids.NodeID {
@@ -192,12 +145,18 @@ func AssignNodes(nodes []*pb.Node, shardCount int) [][]ids.NodeID {
 	}
 	p := newPlanner(cluster)
 	p.unpaced = true
-	p.indexTargets(compareReplicaCounts, acceptAnyNode)
+	voterCount := min(ReplicationFactor, len(nodes))
+	// The first setCount shards of a layer divide the nodes into sets, which its other shards reuse.
+	setCount := len(nodes) / voterCount
+	layerShardCount := ((shardCount-1)/(setsPerNode*setCount) + 1) * setCount
 	assignments := make([][]ids.NodeID, shardCount)
 	for index := range assignments {
+		if index%layerShardCount == 0 {
+			p.peers = peerTable{}
+		}
 		s := &shard{Shard: &Shard{}}
-		for range min(ReplicationFactor, len(nodes)) {
-			to, _ := p.targets.find(s, nil, 0)
+		for range voterCount {
+			to, _ := p.findRepairTarget(s, nil)
 			p.project(s, Action{Kind: MoveReplica, To: to.getID()})
 		}
 		slices.SortStableFunc(s.voters, compareLeaderCounts)

@@ -19,6 +19,7 @@ type planner struct {
 	// commandLimit bounds len(actions).
 	commandLimit int
 	targets      *targetIndex
+	peers        peerTable
 	actions      []Action
 }
 
@@ -208,6 +209,8 @@ func (p *planner) project(s *shard, action Action) {
 		to.transferCount++
 		s.setLeader(to)
 	case kind == MoveReplica:
+		p.peers.addShard(s, -1)
+		defer p.peers.addShard(s, 1)
 		if index := slices.Index(s.voters, from); index >= 0 {
 			s.voters = slices.Delete(s.voters, index, index+1)
 			from.addReplica(s, -1)

@@ -155,7 +155,7 @@ func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
 		p.start(s, MoveReplica, from, nil, reason)
 		return
 	}
-	to, conflicts := p.getRepairTargets().find(s, from, 0)
+	to, conflicts := p.findRepairTarget(s, from)
 	if to != nil && (from == nil || conflicts/machineConflict <= s.countConflicts(from, from)/machineConflict) {
 		p.startRepair(s, from, to, reason)
 	}
@@ -194,7 +194,7 @@ func (p *planner) separateVoters(s *shard, machineCount, zoneCount int) {
 	if len(s.voters) > ReplicationFactor {
 		p.start(s, MoveReplica, from, nil, ReasonVoterCount)
 	} else if worst > 0 && (len(machines) < machineCount || len(zones) < zoneCount) {
-		if to, conflicts := p.getRepairTargets().find(s, from, 0); to != nil && conflicts < worst && to.isStable() {
+		if to, conflicts := p.findRepairTarget(s, from); to != nil && conflicts < worst && to.isStable() {
 			p.start(s, MoveReplica, from, to, ReasonDiversity)
 		}
 	}

@@ -59,6 +59,13 @@ func (t *targetIndex) getZone(n *node) *[]*node {
 }
 
 func (t *targetIndex) compare(a, b *node) int {
+	if order := t.compareReadiness(a, b); order != 0 {
+		return order
+	}
+	return cmp.Or(t.rank(a, b), cmp.Compare(a.Id, b.Id))
+}
+
+func (t *targetIndex) compareReadiness(a, b *node) int {
 	if a.isHealthy() != b.isHealthy() {
 		if a.isHealthy() {
 			return -1
@@ -71,10 +78,7 @@ func (t *targetIndex) compare(a, b *node) int {
 		}
 		return -1
 	}
-	if order := t.rank(a, b); order != 0 {
-		return order
-	}
-	return cmp.Compare(a.Id, b.Id)
+	return 0
 }
 
 // remove must precede, and insert must follow, any change to the nodes.
@@ -172,8 +176,7 @@ func CheckFailureDomains(remaining []*pb.Node, source, target *pb.Node) error {
 }
 
 // compareReplicaCounts ranks nodes with fewer replicas first. Ties fall in a
-// different order at each count, so that shards do not all share the same few
-// node triples and a dead node's repair has many sources.
+// different order at each count, so that a node's sets of voters differ.
 func compareReplicaCounts(a, b *node) int {
 	if a.scopedReplicaCount != b.scopedReplicaCount {
 		return a.scopedReplicaCount - b.scopedReplicaCount
