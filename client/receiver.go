@@ -60,6 +60,7 @@ func runReceiver(socket *eventloop.Socket, mustShare bool, handleReadiness event
 	if eventloop.IsSupported && (mustShare || receiverCount.Load() >= maxReceiverCount) {
 		return getSharedLoops().Adopt(socket, handleReadiness)
 	}
+	socket.EnableBacklog()
 	receiverCount.Add(1)
 	go func() {
 		defer receiverCount.Add(-1)

@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -26,12 +27,12 @@ const (
 	// While earlier requests are unanswered, new ones gather for up to maxBatchDelay or
 	// eagerBatchBytes, because a system call costs both ends more than several requests do.
 	// At a mean interval above maxBatchedInterval, a request would nearly always wait alone.
-	maxBatchDelay      = 2 * time.Millisecond
+	// maxBatchDelay divides no round of a node, which takes arrivals in one phase for blocking callers.
+	maxBatchDelay      = 2300 * time.Microsecond
 	eagerBatchBytes    = 32 << 10
 	maxBatchedInterval = 4 * maxBatchDelay
-	// maxInlineBytes fits the smallest send buffer of a socket. That buffer is
-	// empty once every request is answered, so the next maxInlineBytes cannot block.
-	maxInlineBytes = 2 << 10
+	// A batch above maxInlineBytes takes longer to write than a goroutine takes to start.
+	maxInlineBytes = 16 << 10
 )
 
 // encodedBatch is a RequestBatch in wire format.
@@ -70,10 +71,9 @@ type sender struct {
 	// isSending gives one goroutine the socket.
 	isSending  bool
 	isTimerSet bool
-	timer      *time.Timer
-	// unansweredCount requests have left queue. writtenBytes counts since that was last zero.
-	unansweredCount, writtenBytes int
-	sentAt, enqueuedAt            time.Duration
+	// unansweredCount requests have left queue.
+	unansweredCount    int
+	sentAt, enqueuedAt time.Duration
 	// meanInterval is a moving average of the time between two requests.
 	meanInterval time.Duration
 }
@@ -140,9 +140,7 @@ func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mus
 	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
 	s.hybridTime.observeResponse(batch.HybridTimeMicros)
-	if s.unansweredCount -= len(batch.Responses); s.unansweredCount == 0 {
-		s.writtenBytes = 0
-	}
+	s.unansweredCount -= len(batch.Responses)
 	return s.claimSocket(now)
 }
 
@@ -157,40 +155,36 @@ func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
 // checkDue reports whether to send now. If the queue is worth holding back for
 // more requests, it sets the timer instead.
 func (s *sender) checkDue(now time.Duration) bool {
-	delay := s.sentAt + maxBatchDelay - now
-	if len(s.queue) != 1 || s.unansweredCount == 0 || delay <= 0 ||
+	// All senders of the process are due at the same times, so they share timers.
+	dueTime := s.sentAt.Truncate(maxBatchDelay) + maxBatchDelay
+	if len(s.queue) != 1 || s.unansweredCount == 0 || now >= dueTime ||
 		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > maxBatchedInterval {
 		return len(s.queue) > 0
 	}
-	if s.timer == nil {
-		s.timer = time.AfterFunc(delay, s.handleTimer)
-	} else if !s.isTimerSet {
-		s.timer.Reset(delay)
+	if !s.isTimerSet {
+		s.isTimerSet = true
+		scheduleSend(s, dueTime, now)
 	}
-	s.isTimerSet = true
 	return false
 }
 
-func (s *sender) handleTimer() {
+func (s *sender) handleTimer() (mustFlush bool) {
 	s.mutex.Lock()
-	wasSending := s.isSending
-	s.isTimerSet, s.isSending = false, true
-	s.mutex.Unlock()
-	if !wasSending {
-		s.sendWhileDue()
-	}
+	defer s.mutex.Unlock()
+	s.isTimerSet = false
+	return s.claimSocket(readClock())
 }
 
 // flush never blocks. It writes a small batch itself, which saves a goroutine's wake-up.
 func (s *sender) flush() {
 	s.mutex.Lock()
-	if s.writtenBytes+len(s.queue[0].data) <= maxInlineBytes {
+	if eventloop.IsSupported && len(s.queue[0].data) <= maxInlineBytes {
 		s.sendBatch()
 	}
-	isDue := len(s.queue) > 0 && s.checkDue(readClock())
-	s.isSending = isDue
+	mustContinue := s.socket.Socket.HasBacklog() || len(s.queue) > 0 && s.checkDue(readClock())
+	s.isSending = mustContinue
 	s.mutex.Unlock()
-	if isDue {
+	if mustContinue {
 		go s.sendWhileDue()
 	}
 }
@@ -199,11 +193,18 @@ func (s *sender) sendWhileDue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isWriting.Store(true)
-	for s.checkDue(readClock()) {
+	for s.waitForSocket(); s.checkDue(readClock()); s.waitForSocket() {
 		s.sendBatch()
 	}
 	s.isWriting.Store(false)
 	s.isSending = false
+}
+
+// waitForSocket releases mutex until the kernel has every written byte.
+func (s *sender) waitForSocket() {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	s.socket.Socket.WaitForBacklog()
 }
 
 // sendBatch releases mutex while it writes the oldest batch.
@@ -211,7 +212,6 @@ func (s *sender) sendBatch() {
 	batch := s.queue[0]
 	s.setQueue(slices.Delete(s.queue, 0, 1))
 	s.unansweredCount += batch.requestCount
-	s.writtenBytes += len(batch.data)
 	s.sentAt = readClock()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
@@ -219,7 +219,4 @@ func (s *sender) sendBatch() {
 		s.close() // The receiver then fails and cleans up.
 	}
 	encodedBatches.Put(batch)
-	if s.isWriting.Load() {
-		s.socket.Socket.WaitForBacklog()
-	}
 }

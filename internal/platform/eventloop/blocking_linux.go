@@ -37,6 +37,33 @@ func (c *blockingCall) tryWrite(descriptor uintptr) (isDone bool) {
 	return c.errno != unix.EAGAIN
 }
 
+// writePart ends the call once the kernel's buffer is full.
+func (c *blockingCall) writePart(descriptor uintptr) (isDone bool) {
+	if !c.tryWrite(descriptor) {
+		c.errno = 0
+	}
+	return true
+}
+
+// EnableBacklog makes Write accept all of its data at once, as after adoption.
+// Only WaitForBacklog sends the part for which the kernel had no room.
+func (s *Socket) EnableBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBacklogEnabled = true
+}
+
+// writeBacklog releases mutex while it blocks. Its calls must not overlap.
+func (s *Socket) writeBacklog() {
+	data := s.backlog
+	s.mutex.Unlock()
+	_, err := s.runCall(&s.blockingWrite, "write", s.raw.Write, data)
+	s.mutex.Lock()
+	if s.backlog, s.writeError = s.backlog[len(data):], err; len(s.backlog) == 0 || err != nil {
+		s.backlog = nil
+	}
+}
+
 // runCall takes the Read or the Write of the socket's syscall.RawConn as poll.
 func (s *Socket) runCall(c *blockingCall, name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	c.mutex.Lock()

@@ -24,8 +24,8 @@ type Socket struct {
 	isWoken         atomic.Bool
 
 	// These serve the socket until a loop adopts it.
-	raw                         syscall.RawConn
-	blockingRead, blockingWrite blockingCall
+	raw                                       syscall.RawConn
+	blockingRead, blockingWrite, partialWrite blockingCall
 
 	// turnMutex is held during a turn, and guards the fields above mutex.
 	turnMutex sync.Mutex
@@ -44,9 +44,10 @@ type Socket struct {
 	loop       *loop
 	descriptor int
 	// backlog is written, but not yet accepted by the kernel.
-	backlog      []byte
-	backlogEmpty sync.Cond
-	writeError   error
+	backlog          []byte
+	backlogEmpty     sync.Cond
+	writeError       error
+	isBacklogEnabled bool
 }
 
 const closedDescriptor = -1
@@ -59,6 +60,7 @@ func NewSocket(connection *net.TCPConn) *Socket {
 	s := &Socket{Conn: connection}
 	s.raw, _ = connection.SyscallConn() // Fails only for a nil connection.
 	s.blockingRead.tryTransfer, s.blockingWrite.tryTransfer = s.blockingRead.tryRead, s.blockingWrite.tryWrite
+	s.partialWrite.tryTransfer = s.partialWrite.writePart
 	s.backlogEmpty.L = &s.mutex
 	return s
 }
@@ -192,13 +194,13 @@ func (s *Socket) queryKernel(query func(descriptor int)) {
 // in a turn or with WaitForBacklog elsewhere.
 func (s *Socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
-	if s.loop == nil {
+	if s.loop == nil && !s.isBacklogEnabled {
 		s.mutex.Unlock()
 		return s.runCall(&s.blockingWrite, "write", s.raw.Write, data)
 	}
 	defer s.mutex.Unlock()
 	rest := data
-	if len(s.backlog) == 0 {
+	if len(s.backlog) == 0 && s.writeError == nil {
 		rest = s.writeOnce(data)
 	}
 	if s.writeError != nil {
@@ -220,14 +222,21 @@ func (s *Socket) WaitForBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.backlog) > 0 {
-		s.backlogEmpty.Wait()
+		if s.loop == nil {
+			s.writeBacklog()
+		} else {
+			s.backlogEmpty.Wait()
+		}
 	}
 }
 
 // writeOnce returns the part of data that is left to write.
 func (s *Socket) writeOnce(data []byte) []byte {
-	count, errno := transferBytes(unix.SYS_WRITE, s.descriptor, data)
-	if errno != 0 && errno != unix.EAGAIN {
+	var count int
+	var errno unix.Errno
+	if s.loop == nil {
+		count, s.writeError = s.runCall(&s.partialWrite, "write", s.raw.Write, data)
+	} else if count, errno = transferBytes(unix.SYS_WRITE, s.descriptor, data); errno != 0 && errno != unix.EAGAIN {
 		s.writeError = os.NewSyscallError("write", errno)
 	}
 	if s.writeError != nil || count == len(data) {
