@@ -88,7 +88,7 @@ func (n *testNode) canReach(other *testNode) bool {
 
 func (n *testNode) newOptions(routes *routing.Table) Options {
 	n.process, n.routes = n.cluster.scheduler.NewProcess(fmt.Sprint("node ", n.record.Id)), routes
-	n.cost = packetCost{connectTimes: map[*packetCost]time.Duration{}}
+	n.cost = packetCost{connectTimes: map[*packetCost]time.Duration{}, deliveryTimes: map[*packetCost]time.Duration{}}
 	n.usage = usage{contactTimes: map[ids.NodeID]time.Duration{}}
 	return Options{
 		Runtime:   meteredRuntime{n.process, n},
@@ -135,7 +135,7 @@ func (n *testNode) transmit(to ids.NodeID, size int, deliver func(*Service)) {
 	for isDue := true; isDue; isDue = c.draw(c.faultRate) {
 		delay := c.drawDelay()
 		if c.hasPacketCost {
-			delay += c.chargeMessage(&n.cost, &receiver.cost) - c.scheduler.Elapsed()
+			delay = n.cost.orderDelivery(&receiver.cost, delay+c.chargeMessage(&n.cost, &receiver.cost)) - c.scheduler.Elapsed()
 		}
 		c.scheduler.After(delay, func() {
 			if n.canReach(receiver) {

@@ -21,6 +21,14 @@ type packetCost struct {
 	busyUntil time.Duration
 	// connectTimes holds when each peer's connection is established.
 	connectTimes map[*packetCost]time.Duration
+	// deliveryTimes holds when each peer gets the last message that was sent to it.
+	deliveryTimes map[*packetCost]time.Duration
+}
+
+// orderDelivery postpones deliveryTime as far as one TCP connection would, to keep its messages in order.
+func (p *packetCost) orderDelivery(receiver *packetCost, deliveryTime time.Duration) time.Duration {
+	p.deliveryTimes[receiver] = max(deliveryTime, p.deliveryTimes[receiver]+1)
+	return p.deliveryTimes[receiver]
 }
 
 // chargeMessage returns the time at which receiver has handled a message sent now.
