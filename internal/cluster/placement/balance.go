@@ -156,7 +156,9 @@ func AssignNodes(nodes []*pb.Node, shardCount int) [][]ids.NodeID {
 		}
 		s := &shard{Shard: &Shard{}}
 		for range voterCount {
-			to, _ := p.findRepairTarget(s, nil)
+			best, _ := p.getRepairTargets().find(s, nil, 0)
+			// The first voter was the emptiest node of all. A larger surplus could make balance move a replica.
+			to := p.preferPeer(s, nil, best, func(n *node) bool { return n.replicaCount <= max(best.replicaCount, s.voters[0].replicaCount) })
 			p.project(s, Action{Kind: MoveReplica, To: to.getID()})
 		}
 		slices.SortStableFunc(s.voters, compareLeaderCounts)

@@ -82,7 +82,7 @@ func (p *planner) preferPeer(s *shard, from, best *node, isEligible func(*node) 
 // findRepairTarget is targetIndex.find with a preference for peers.
 func (p *planner) findRepairTarget(s *shard, from *node) (to *node, conflicts int) {
 	best, conflicts := p.getRepairTargets().find(s, from, 0)
-	if best == nil || !p.unpaced && best.isFull || !p.hasBudget() {
+	if best == nil || best.isFull || !p.hasBudget() {
 		return best, conflicts // No move can start.
 	}
 	return p.preferPeer(s, from, best, func(n *node) bool { return n.replicaCount <= best.replicaCount+maxPeerSurplus }), conflicts

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -68,12 +69,16 @@ func TestNodesKeepFewPeersThroughRepairDrainAndGrowth(t *testing.T) {
 	}
 }
 
-func TestNewClusterNeedsNoMove(t *testing.T) {
+func TestNewClusterIsDiverseAndBalanced(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := drawModel(t)
 		m.Shards = nil
 		m.assignShards(rapid.IntRange(1, 100).Draw(t, "initial_shard_count"))
-		require.Zero(t, m.countMoves(t, 10*time.Second))
+		for _, action := range decide(m.observe(), math.MaxInt) {
+			require.Equal(t, ReasonBalance, action.Reason)
+		}
+		// Machines of unequal sizes can force a replica onto a node that already has a surplus.
+		require.LessOrEqual(t, m.countMoves(t, 10*time.Second), len(m.Nodes)/2)
 	})
 }
 
