@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
 // cell is 16 bytes and has no pointer, because a 25 GB shard has 90 million.
@@ -111,6 +112,7 @@ func (r *Registers) beginEvent(key int, e event) Access {
 	if c.segment == 0 {
 		if last := len(r.free) - 1; last >= 0 {
 			c.segment, r.free = r.free[last], r.free[:last]
+			r.prefetchFreeSegments()
 		} else {
 			c.segment, r.segments = uint32(len(r.segments)), append(r.segments, segment{})
 		}
@@ -121,6 +123,14 @@ func (r *Registers) beginEvent(key int, e event) Access {
 	s.pendingCount++
 	s.hasWrite = s.hasWrite || e.isWrite
 	return Access{Key: key, segment: c.segment, event: uint32(len(s.events) - 1)}
+}
+
+// prefetchFreeSegments prepares the next two calls of beginEvent.
+func (r *Registers) prefetchFreeSegments() {
+	if count := len(r.free); count >= 2 {
+		prefetch.Object(&r.segments[r.free[count-2]])
+		prefetch.Object(&r.segments[r.free[count-1]].events[:1][0])
+	}
 }
 
 // endEvent only stores to the key's cell, which has left the CPU cache by now.

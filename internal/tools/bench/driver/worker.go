@@ -6,7 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
 
@@ -20,6 +23,8 @@ type worker struct {
 	samples       []sample
 	spare, free   []*submission
 
+	// The clients' goroutines use the rest.
+	_         cpu.CacheLinePad
 	mutex     sync.Mutex
 	completed []*submission
 }
@@ -95,12 +100,22 @@ func (w *worker) takeSubmission() *submission {
 	return s
 }
 
+// prefetchSubmissions overlaps the cache misses of later submissions with the check of the first.
+func prefetchSubmissions(pending []*submission) {
+	if len(pending) > 4 {
+		prefetch.Object(pending[4])
+		prefetch.Object(pending[2].operation)
+		prefetch.Object(pending[2].response)
+	}
+}
+
 func (w *worker) checkResponses() {
 	w.mutex.Lock()
 	completed := w.completed
 	w.completed = w.spare
 	w.mutex.Unlock()
-	for _, s := range completed {
+	for index, s := range completed {
+		prefetchSubmissions(completed[index:])
 		l := s.lane
 		l.generator.EndOperation(s.operation, s.response, s.end)
 		w.samples = append(w.samples, sample{

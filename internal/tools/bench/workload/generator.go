@@ -30,7 +30,7 @@ type Generator struct {
 	source    rand.PCG
 	random    *rand.Rand
 	lastStamp checker.Stamp
-	released  []*Operation
+	released  []*operationBlock
 
 	carts, seats *checker.Registers
 	counters     []checker.Counter

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
 )
 
@@ -35,6 +36,27 @@ type operationStorage struct {
 	mutations  []*pb.Mutation
 	// unused is the empty slice at the end of the used part of buffer.
 	buffer, unused []byte
+	block          *operationBlock
+}
+
+// operationBlock holds all that a write of one key needs, so that its address suffices to prefetch it.
+// It leaves the cache while its request is in flight.
+type operationBlock struct {
+	operation  Operation
+	accesses   [2]checker.Access
+	storage    operationStorage
+	conditions [1]*pb.Condition
+	mutations  [1]*pb.Mutation
+	condition  pb.Condition
+	mutation   pb.Mutation
+	buffer     [valueBytes + 64]byte
+}
+
+func newOperationBlock() *operationBlock {
+	b := &operationBlock{}
+	b.conditions[0], b.mutations[0], b.operation.accesses = &b.condition, &b.mutation, b.accesses[:0]
+	b.storage = operationStorage{conditions: b.conditions[:], mutations: b.mutations[:], buffer: b.buffer[:0], block: b}
+	return b
 }
 
 // ReleaseOperation lets a later request reuse the memory of an operation that has ended.
@@ -42,17 +64,21 @@ func (g *Generator) ReleaseOperation(operation *Operation) {
 	// The operations of one backlog would lengthen every later garbage collection.
 	const maxReleasedCount = 2048
 	if len(g.released) < maxReleasedCount {
-		g.released = append(g.released, operation)
+		g.released = append(g.released, operation.storage.block)
 	}
 }
 
 func (g *Generator) newOperation(t table, index int) *Operation {
 	if len(g.released) == 0 {
-		g.ReleaseOperation(&Operation{storage: &operationStorage{}})
+		g.released = append(g.released, newOperationBlock())
 	}
-	operation := g.released[len(g.released)-1]
-	g.released = g.released[:len(g.released)-1]
-	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: operation.storage}
+	last := len(g.released) - 1
+	block := g.released[last]
+	if g.released = g.released[:last]; last > 0 {
+		prefetch.Object(g.released[last-1])
+	}
+	operation := &block.operation
+	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: &block.storage}
 	section, _ := g.sale.layout.locateKey(operation.address)
 	if g.sale.options.Mix.hasHotPartition && t != cartTable {
 		section = sectionCount / 2
