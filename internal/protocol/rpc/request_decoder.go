@@ -33,6 +33,7 @@ type requestDecoder struct {
 	gets           slab.Slab[pb.BatchGetRequest]
 	keys           slab.Slab[[]byte]
 	writeIDs       slab.Slab[pb.WriteID]
+	requestLists   listBuilder[pb.Request]
 	conditionLists listBuilder[pb.Condition]
 	mutationLists  listBuilder[pb.Mutation]
 }
@@ -42,12 +43,17 @@ var requestDecoders = sync.Pool{New: func() any { return new(sharedSlabs[request
 // DecodeRequests is batch.UnmarshalVTUnsafe(data), with fewer allocations.
 // SummarizeRequest tells beforehand how much memory a request takes.
 func DecodeRequests(batch *pb.RequestBatch, data []byte) error {
-	if len(data) > maxSharedBatchBytes {
-		return new(requestDecoder).decodeBatch(batch, data)
+	return runRequestDecoder(len(data), func(d *requestDecoder) error { return d.decodeBatch(batch, data) })
+}
+
+// runRequestDecoder lends decode a decoder for a frame of frameBytes.
+func runRequestDecoder(frameBytes int, decode func(*requestDecoder) error) error {
+	if frameBytes > maxSharedBatchBytes {
+		return decode(new(requestDecoder))
 	}
 	shared := requestDecoders.Get().(*sharedSlabs[requestDecoder])
 	defer requestDecoders.Put(shared)
-	return shared.getSlabs(len(data)).decodeBatch(batch, data)
+	return decode(shared.getSlabs(frameBytes))
 }
 
 func (d *requestDecoder) decodeBatch(batch *pb.RequestBatch, data []byte) error {

@@ -26,7 +26,7 @@ func (r *frameReader) readBatch(batch *peerpb.MessageBatch) error {
 		return buffer
 	})
 	if err == nil {
-		err = batch.UnmarshalVTUnsafe(payload)
+		err = rpc.DecodePeerMessages(batch, payload)
 	}
 	if len(buffer) > len(r.reusable) && !slices.ContainsFunc(batch.Messages, isRetained) {
 		r.reusable = buffer
