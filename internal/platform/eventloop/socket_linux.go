@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -243,16 +242,6 @@ func (s *Socket) writeOnce(data []byte) []byte {
 		return nil
 	}
 	return data[count:]
-}
-
-// transferBytes skips the scheduler's bookkeeping, because the descriptor never blocks.
-func transferBytes(call uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall(call, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), 0
 }
 
 // CloseWrite ends the outgoing direction. The socket must have no backlog.
