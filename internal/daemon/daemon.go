@@ -23,6 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/bootstrap"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/frontend/admin"
 	"github.com/finchline/splitkv/internal/frontend/monitor"
@@ -50,6 +51,7 @@ type daemon struct {
 	credentials *security.NodeCredentials
 	generation  machineGeneration
 
+	cork      *rounds.Cork
 	transport *transport.Transport
 	node      *node.Node
 	server    *server.Server
@@ -80,9 +82,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer runtime.Close()
 	usage := startUsageMonitor(config.Budget)
 	defer usage.stop()
+	d.cork = rounds.NewCork(runtime)
 	d.transport = transport.New(transport.Options{
 		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress, Responses: config.Budget.Responses,
-		PaceAllocation: config.Budget.PaceAllocation,
+		PaceAllocation: config.Budget.PaceAllocation, Cork: d.cork,
 	})
 	defer d.transport.Close()
 
@@ -139,7 +142,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		AwaitsDialBack: true, OpenObjectStore: objectstore.Open,
 
 		FS: fs, SetDiskUrgency: fs.SetUrgency, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
-		Network: d.transport, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
+		Network: d.transport, Cork: d.cork, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
 		ProbeJoinAddress: func(address string) (*pb.Node, bool) {
 			clusterID, _ := d.node.Identity()
 			return prober.Probe(clusterID, address)
@@ -205,8 +208,8 @@ func (d *daemon) serve(ctx context.Context) error {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), RestoresConflictValues: true,
 	}
 	d.server = server.New(server.Options{
-		OpenWatch: d.node.OpenWatch,
-		Logger:    config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
+		OpenWatch: d.node.OpenWatch, Cork: d.cork,
+		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})

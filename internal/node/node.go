@@ -24,6 +24,7 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/archiver"
 	"github.com/finchline/splitkv/internal/node/fanin"
@@ -65,6 +66,8 @@ type Options struct {
 	Runtime   env.Runtime
 	Logger    *slog.Logger
 	Network   Network
+	// Cork, if set, is the one that defers the frames of Network.
+	Cork *rounds.Cork
 	// OpenRollbackDetector returns the machine's detector for the log with logID. The node closes it.
 	OpenRollbackDetector func(logID uint64) (diskio.RollbackDetector, error)
 	// IsMachineRestored, if set, reports whether the machine has resumed from a snapshot since the process started.
@@ -137,6 +140,7 @@ type Node struct {
 func Open(options Options) (_ *Node, err error) {
 	options.MaxClusterVersion = cmp.Or(options.MaxClusterVersion, ids.MaxClusterVersion)
 	options.Budget = cmp.Or(options.Budget, budget.New(budget.Limits{MemoryBytes: 8 << 30, CoreCount: 4}))
+	options.Cork = cmp.Or(options.Cork, rounds.NewCork(options.Runtime))
 	layout := catalog.Layout(options.Directory)
 	n := &Node{options: options, routes: routing.NewTable(), preparedStores: make(map[ids.ShardID]replica.Options)}
 	n.options.Network = checkedNetwork{options.Network, &n.options}
@@ -154,7 +158,7 @@ func Open(options Options) (_ *Node, err error) {
 	}()
 	n.shared = &replica.Shared{
 		Config: options.Config.WithDefaults(), Runtime: options.Runtime, Logger: options.Logger,
-		FS: options.FS, Layout: layout, Host: replicaHost{n},
+		FS: options.FS, Layout: layout, Host: replicaHost{n}, Cork: options.Cork,
 		Versions: versioncache.New(options.Budget.VersionCacheBytes, options.Runtime.Go),
 		Budget:   options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits),
 		FetchScheduler: replica.NewFetchScheduler(options.Runtime, options.Budget.Limits),
@@ -164,6 +168,7 @@ func Open(options Options) (_ *Node, err error) {
 	logOptions.FS = options.FS
 	logOptions.Directory = layout.Log()
 	logOptions.Runtime = options.Runtime
+	logOptions.Cork = options.Cork
 	logOptions.Logger = options.Logger
 	logOptions.OnFailure = options.OnFailure
 	logOptions.OnSynced = n.diskCheck.storePosition
@@ -200,6 +205,8 @@ func (n *Node) Identity() (clusterID string, id ids.NodeID) {
 // Execute answers each of requests exactly once, within a few seconds. It takes
 // ownership of the requests, but not of the slice.
 func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
+	n.options.Cork.BeginTasks(len(requests))
+	defer n.options.Cork.EndTasks(len(requests))
 	if n.options.checkMachine() {
 		n.gateway.Execute(n.gateway.Transactions.Coordinator.TakeRequests(requests, responder), responder)
 	}
@@ -243,6 +250,8 @@ func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
 
 // Receive handles messages from another node.
 func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
+	n.options.Cork.BeginTasks(len(messages))
+	defer n.options.Cork.EndTasks(len(messages))
 	n.shared.Peers.RecordMessage(from)
 	n.shared.Health.ObserveMessages(from, messages, n.shared.Runtime.Elapsed())
 	for _, message := range messages {

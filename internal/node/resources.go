@@ -57,8 +57,3 @@ func (h replicaHost) SumReservedDiskBytes(excluded ids.ShardID) (byteCount int64
 	}
 	return byteCount
 }
-
-// CountBatchedRequests returns how many requests have waited for a log entry or a forward.
-func (n *Node) CountBatchedRequests() int64 {
-	return n.shared.Counters.AppliedWrites.Load() + n.shared.Counters.Conflicts.Load() + n.gateway.ForwardedCount.Load()
-}

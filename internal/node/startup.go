@@ -96,7 +96,7 @@ func (n *Node) Start() (err error) {
 	shared.Engine.SetDamagedLinkHook(n.replicas.verifyLinks)
 	shared.Health = leadership.NewMonitor(shared.NodeID)
 	shared.Peers = peers.NewTracker(peers.Options{
-		GetHealth: shared.Health.GetSample,
+		GetHealth: shared.Health.GetSample, Cork: shared.Cork,
 		OnRoundTrip: func(node ids.NodeID, roundTrip time.Duration, sample *peerpb.HealthSample) {
 			shared.Health.ObserveRoundTrip(node, roundTrip, sample, options.Runtime.Elapsed())
 		},

@@ -108,8 +108,6 @@ func (n *fakeNode) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 
 func (*fakeNode) CountStores() int { return 0 }
 
-func (*fakeNode) CountBatchedRequests() int64 { return 0 }
-
 func newTestBudget() *budget.Budget { return budget.New(budget.Limits{MemoryBytes: 8 << 30}) }
 
 func newTestWindow() *window {

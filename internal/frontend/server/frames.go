@@ -9,6 +9,8 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
@@ -27,13 +29,21 @@ type frameLoops struct {
 }
 
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
-func newFrameLoops(getNode func() Node) frameLoops {
-	execute := func(requests []*pb.Request, responder Responder) { getNode().Execute(requests, responder) }
+func newFrameLoops(getNode func() Node, cork *rounds.Cork) frameLoops {
+	pacer := rounds.NewPacer(runtime.GOMAXPROCS(0))
+	execute := func(requests []*pb.Request, responder Responder) {
+		node := getNode()
+		pacer.CountRequests(len(requests), func(index int) ids.ShardID {
+			if requests[index].Validate() != nil {
+				return 0
+			}
+			return node.Routes().Lookup(requests[index].FirstKey()).GetShard().ShardID()
+		})
+		node.Execute(requests, responder)
+	}
 	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })
-	group.HasLowPriority = true
-	var pacer roundPacer
-	group.GetRoundInterval = func(now time.Time) time.Duration { return pacer.getInterval(getNode().CountBatchedRequests(), now) }
+	group.HasLowPriority, group.Pacer, group.DeferWake = true, pacer, cork.DeferFlush
 	return frameLoops{group, mergers}
 }
 

@@ -32,6 +32,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
@@ -52,8 +53,6 @@ type Node interface {
 	ShedWrite(write admission.EncodedWrite) *pb.Failure
 	// CountStores returns the number of stores that have files open.
 	CountStores() int
-	// CountBatchedRequests returns how many requests have waited for a log entry or a forward.
-	CountBatchedRequests() int64
 	FanIn() *fanin.Meter
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
@@ -77,6 +76,8 @@ type Options struct {
 	Credentials *security.NodeCredentials
 	Peers       Peers
 	Budget      *budget.Budget
+	// Cork, if set, lets the responses of all shards that are at work share a frame.
+	Cork *rounds.Cork
 	// GetIdentity returns the zero Identity until the node is a member.
 	GetIdentity func() rpc.Identity
 	// OpenWatch is called only after Start.
@@ -122,7 +123,7 @@ func New(options Options) *Server {
 		refusals: newRefusalLog(options.Logger),
 	}
 	s.connections = newConnectionSet(options.Budget, s.refusals)
-	s.loops = newFrameLoops(func() Node { return *s.node.Load() })
+	s.loops = newFrameLoops(func() Node { return *s.node.Load() }, options.Cork)
 	s.serveFrames = s.serveFramesBlocking
 	if eventloop.IsSupported {
 		s.serveFrames = s.serveFramesOnLoop

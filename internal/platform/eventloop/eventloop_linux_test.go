@@ -50,36 +50,74 @@ func newEchoTurn(socket *Socket, random *rand.Rand) ReadinessHandler {
 	}
 }
 
+// fakePacer has a probe in the middle of each interval.
+type fakePacer struct {
+	getInterval func() time.Duration
+	recordProbe func(earlyBytes, lateBytes int)
+}
+
+func (p fakePacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
+	interval := p.getInterval()
+	return now.Add(interval), now.Add(interval / 2)
+}
+
+func (p fakePacer) RecordProbe(earlyBytes, lateBytes int) { p.recordProbe(earlyBytes, lateBytes) }
+
 // newPacedGroup returns a Group whose loops sleep after some rounds, and wait for events after the others.
 func newPacedGroup(loopCount int) *Group {
 	var roundCount atomic.Int64
 	group := NewGroup(loopCount, func(int) {})
-	group.GetRoundInterval = func(time.Time) time.Duration {
+	group.DeferWake = func(wake func()) { time.AfterFunc(time.Microsecond, wake) }
+	group.Pacer = fakePacer{recordProbe: func(int, int) {}, getInterval: func() time.Duration {
 		if roundCount.Add(1)%64 < 2 {
-			return 2 * minSleep
+			return time.Millisecond
 		}
 		return 0
-	}
+	}}
 	return group
 }
 
-func TestRoundIntervalDelaysWakeButNotYield(t *testing.T) {
-	measureSecondTurn := func(interval time.Duration, schedule func(*Socket)) time.Duration {
-		socket, _ := connectSockets(t)
-		group, turns, start := NewGroup(1, func(int) {}), make(chan time.Duration, 2), time.Now()
-		group.GetRoundInterval = func(time.Time) time.Duration { return interval }
-		turnCount := 0
-		require.NoError(t, group.Adopt(socket, func(int) bool {
-			schedule(socket)
-			turns <- time.Since(start)
-			turnCount++
-			return turnCount == 2
-		}))
-		<-turns
-		return <-turns
+func TestPacerDelaysReadsButNotWakes(t *testing.T) {
+	socket, remote := connectSockets(t)
+	group, readCounts := NewGroup(1, func(int) {}), make(chan int, 16)
+	group.Pacer = fakePacer{getInterval: func() time.Duration { return time.Hour }}
+	require.NoError(t, group.Adopt(socket, func(int) bool {
+		count, _ := socket.Read(make([]byte, 1))
+		readCounts <- count
+		return count > 0
+	}))
+	_, err := remote.Write([]byte{1})
+	require.NoError(t, err)
+	require.Eventually(t, socket.HasUnreadBytes, time.Minute, time.Millisecond)
+	for range 3 {
+		socket.Wake()
+		require.Zero(t, <-readCounts)
 	}
-	require.GreaterOrEqual(t, measureSecondTurn(20*time.Millisecond, (*Socket).Wake), 20*time.Millisecond-minSleep)
-	require.Less(t, measureSecondTurn(time.Minute, (*Socket).Yield), time.Minute)
+	socket.Yield()
+	for <-readCounts == 0 {
+		socket.Yield()
+	}
+}
+
+func TestProbeSeparatesEarlyAndLateBytes(t *testing.T) {
+	socket, remote := connectSockets(t)
+	group := NewGroup(1, func(int) {})
+	var hasBoth atomic.Bool
+	group.Pacer = fakePacer{
+		getInterval: func() time.Duration { return 100 * time.Millisecond },
+		recordProbe: func(earlyBytes, lateBytes int) { hasBoth.CompareAndSwap(false, earlyBytes > 0 && lateBytes > 0) },
+	}
+	require.NoError(t, group.Adopt(socket, newEchoTurn(socket, rand.New(rand.NewPCG(1, 0)))))
+	sentCount := 0
+	for ; !hasBoth.Load(); sentCount++ {
+		_, err := remote.Write([]byte{1})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Millisecond)
+	}
+	require.NoError(t, remote.CloseWrite())
+	received, err := io.ReadAll(remote)
+	require.NoError(t, err)
+	require.Len(t, received, sentCount, "a probe must lose no event")
 }
 
 func TestSocketsThatShareLoopsKeepTheirBytes(t *testing.T) {

@@ -5,7 +5,6 @@ package eventloop
 import (
 	"errors"
 	"net"
-	"time"
 )
 
 // IsSupported says whether a Group can adopt sockets.
@@ -20,8 +19,9 @@ type Socket struct {
 
 // Group has no loops on this system.
 type Group struct {
-	GetRoundInterval func(time.Time) time.Duration
-	HasLowPriority   bool
+	Pacer          Pacer
+	DeferWake      func(wake func())
+	HasLowPriority bool
 }
 
 func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{TCPConn: connection} }

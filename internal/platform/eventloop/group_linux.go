@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,9 +16,10 @@ const IsSupported = true
 // Group spreads sockets over a fixed number of loops. A loop runs only while it
 // has sockets, so a Group needs no closing.
 type Group struct {
-	// GetRoundInterval, if set before the first Adopt, returns the least time between the starts
-	// of two rounds of one loop. Events and Wakes gather meanwhile, and wake no thread.
-	GetRoundInterval func(now time.Time) time.Duration
+	// Pacer is optional, and must be set before the first Adopt.
+	Pacer Pacer
+	// DeferWake, if set before the first Adopt, may delay the wake-up of a loop, so that more Wakes share it.
+	DeferWake func(wake func())
 	// HasLowPriority, if set before the first Adopt, makes the loops yield while every core is busy. That suits
 	// sockets that bring new work. Responses end work, so a backlog of them would keep the cores busy for ever.
 	HasLowPriority bool

@@ -17,8 +17,8 @@ const (
 	// so that finishing old work goes before taking on new work.
 	maxRoundEvents  = 64
 	readBufferBytes = 64 << 10
-	// A sleep below minSleep would cost more wake-ups than it saves.
-	minSleep = 200 * time.Microsecond
+	// A round that has maxProbeEvents at its probe is full, and starts then.
+	maxProbeEvents = 512
 )
 
 // loop gives turns to its sockets, one at a time.
@@ -55,7 +55,7 @@ func startLoop(group *Group, index int) (*loop, error) {
 	}
 	l := &loop{
 		group: group, index: index, descriptor: descriptor, waiter: waiter,
-		sockets: map[int32]*Socket{}, buffer: make([]byte, readBufferBytes), events: make([]unix.EpollEvent, 0, maxRoundEvents),
+		sockets: map[int32]*Socket{}, buffer: make([]byte, readBufferBytes), events: make([]unix.EpollEvent, 0, 2*maxProbeEvents),
 	}
 	go l.run()
 	return l, nil
@@ -78,6 +78,12 @@ func (l *loop) remove(socket *Socket) {
 	// Closing alone would leave the registration if a forked child held the descriptor.
 	_ = unix.EpollCtl(l.descriptor, unix.EPOLL_CTL_DEL, socket.descriptor, nil)
 	delete(l.sockets, int32(socket.descriptor))
+	// A new socket may get the descriptor before a probe's events are handled.
+	for index := range l.events {
+		if l.events[index].Fd == int32(socket.descriptor) {
+			l.events[index].Fd = closedDescriptor
+		}
+	}
 	l.group.countRemoval(l.index)
 }
 
@@ -87,39 +93,83 @@ func (l *loop) schedule(socket *Socket) {
 	l.woken = append(l.woken, socket)
 	if l.isParked {
 		l.isParked = false
-		l.waiter.interrupt()
+		if deferWake := l.group.DeferWake; deferWake != nil {
+			deferWake(l.waiter.interrupt)
+		} else {
+			l.waiter.interrupt()
+		}
 	}
 }
 
 func (l *loop) run() {
 	defer unix.Close(l.descriptor)
 	defer l.waiter.close()
-	hasEvents := func(uintptr) bool { return l.poll() || !l.park() }
-	var nextStart time.Time
+	hasEvents := func(uintptr) bool { return l.poll(maxRoundEvents) || !l.park() }
+	lastStart := time.Now()
 	var yielder *env.Yielder
 	if l.group.HasLowPriority {
 		yielder = &env.Yielder{}
 	}
 	for len(l.sockets) > 0 || !l.group.stopIfEmpty(l.index) {
-		if l.events = l.events[:0]; time.Until(nextStart) < minSleep {
+		var start, probeTime time.Time
+		if l.group.Pacer != nil && !l.isBehind.Load() {
+			start, probeTime = l.group.Pacer.ScheduleRound(lastStart)
+		}
+		if l.events = l.events[:0]; time.Until(start) <= 0 {
 			yielder.Yield()
 			l.waiter.waitForSockets(hasEvents)
 		} else {
-			l.waiter.sleepUntil(nextStart)
-			l.poll()
+			l.waitForRound(start, probeTime)
 		}
-		nextStart = time.Now()
-		l.runRound()
-		if l.group.GetRoundInterval != nil && !l.isBehind.Load() {
-			nextStart = nextStart.Add(l.group.GetRoundInterval(nextStart))
-		}
+		lastStart = time.Now()
+		l.runRound(l.events)
 	}
 }
 
-func (l *loop) runRound() {
-	woken := l.takeWoken(l.spareWoken)
-	l.isBehind.Store(len(l.events) == maxRoundEvents)
+// waitForRound sets l.events at start, or earlier if the loop falls behind.
+func (l *loop) waitForRound(start, probeTime time.Time) {
+	// A probe that starts late would count late bytes as early ones.
+	if probeTime.IsZero() || !l.serveWokenUntil(probeTime) || time.Since(probeTime) > start.Sub(probeTime)/3 {
+		l.serveWokenUntil(start)
+		l.poll(maxRoundEvents)
+		return
+	}
+	if l.poll(maxProbeEvents); len(l.events) == maxProbeEvents {
+		return
+	}
+	if earlyBytes := l.countUnreadBytes(); l.serveWokenUntil(start) {
+		l.poll(maxProbeEvents)
+		l.group.Pacer.RecordProbe(earlyBytes, max(l.countUnreadBytes()-earlyBytes, 0))
+	}
+}
+
+// serveWokenUntil gives turns only to woken sockets. It returns false, before deadline, if one leaves work undone.
+func (l *loop) serveWokenUntil(deadline time.Time) bool {
+	for time.Until(deadline) > 0 && !l.isBehind.Load() {
+		if l.park() {
+			l.waiter.sleepUntil(deadline)
+		} else {
+			l.runRound(nil)
+		}
+	}
+	return !l.isBehind.Load()
+}
+
+// countUnreadBytes sums over the sockets of l.events, in which a socket can appear twice.
+func (l *loop) countUnreadBytes() (byteCount int) {
+	isCounted := make(map[int32]bool, len(l.events))
 	for _, event := range l.events {
+		if socket := l.sockets[event.Fd]; socket != nil && !isCounted[event.Fd] {
+			byteCount, isCounted[event.Fd] = byteCount+socket.CountUnreadBytes(), true
+		}
+	}
+	return byteCount
+}
+
+func (l *loop) runRound(events []unix.EpollEvent) {
+	woken := l.takeWoken(l.spareWoken)
+	l.isBehind.Store(len(events) >= maxRoundEvents)
+	for _, event := range events {
 		if socket := l.sockets[event.Fd]; socket != nil {
 			socket.handleEvents(event.Events)
 		}
@@ -134,12 +184,13 @@ func (l *loop) runRound() {
 	l.spareWoken = woken[:0]
 }
 
-// poll sets l.events without waiting, and reports whether there are any.
-func (l *loop) poll() bool {
+// poll appends up to maxCount events to l.events without waiting, and reports whether there are any.
+func (l *loop) poll(maxCount int) bool {
+	free := l.events[len(l.events):][:maxCount]
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(l.events))), maxRoundEvents, 0, 0, 0)
+		uintptr(unsafe.Pointer(&free[0])), uintptr(maxCount), 0, 0, 0)
 	if errno == 0 {
-		l.events = l.events[:count]
+		l.events = l.events[:len(l.events)+int(count)]
 	}
 	return len(l.events) > 0
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +22,7 @@ type waiter struct {
 	descriptor, timerDescriptor, socketsDescriptor int
 	// isWatchingSockets says that a socket's event ends a wait.
 	isWatchingSockets bool
+	timerDeadline     time.Time
 }
 
 func newWaiter(socketsDescriptor int) (*waiter, error) {
@@ -54,8 +56,12 @@ func (w *waiter) waitForSockets(isReady func(uintptr) bool) {
 // sleepUntil is more precise than time.Sleep, which an idle runtime rounds up to whole milliseconds.
 func (w *waiter) sleepUntil(deadline time.Time) {
 	w.watchSockets(false)
-	// Cannot fail with a valid descriptor. A delay of zero would stop the timer.
-	_ = unix.TimerfdSettime(w.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(deadline)), 1))}, nil)
+	if !deadline.Equal(w.timerDeadline) {
+		w.timerDeadline = deadline
+		// Cannot fail with a valid descriptor. A delay of zero would stop the timer.
+		delay := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(deadline)), 1))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timerDescriptor), 0, uintptr(unsafe.Pointer(&delay)), 0, 0, 0)
+	}
 	w.wait(func(uintptr) bool { return time.Until(deadline) <= 0 })
 }
 

@@ -164,7 +164,7 @@ func (l *lane) enqueue(message *peerpb.Message, size int) bool {
 	l.queue = append(l.queue, queuedMessage{message, size})
 	l.addQueueBytesLocked(size + messageOverheadBytes)
 	if len(l.queue) == 1 {
-		l.wake()
+		t.options.Cork.DeferFlush(l.wake)
 	}
 	return true
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
@@ -55,6 +56,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Credentials is nil for plaintext.
 	Credentials *security.NodeCredentials
+	// Cork, if set, lets the messages of all shards that are at work share a frame.
+	Cork *rounds.Cork
 	// Address is where peers reach this node.
 	Address string
 	// Responses is the memory for the unsent forwards and replies of all peers.

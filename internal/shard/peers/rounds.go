@@ -67,7 +67,13 @@ func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(confirmedTime ids.Times
 	defer t.unlock()
 	set, stamp := t.findVoterSetLocked(shard), t.stampPingLocked()
 	set.waiters = append(set.waiters, waiter{stamp, done})
-	t.scheduleConfirmationLocked(set)
+	t.runAfterUnlock(func() {
+		t.Cork.DeferFlush(func() {
+			t.mu.Lock()
+			defer t.unlock()
+			t.scheduleConfirmationLocked(set)
+		})
+	})
 	return stamp
 }
 

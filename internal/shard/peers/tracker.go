@@ -13,6 +13,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -21,6 +22,8 @@ type Options struct {
 	Runtime env.Runtime
 	Self    ids.NodeID
 	Send    func(ids.NodeID, *peerpb.Ping)
+	// Cork, if set, lets the shards that are at work share a round.
+	Cork *rounds.Cork
 	// OnChange reports that a peer fell silent, returned or restarted.
 	OnChange func(ids.NodeID)
 	// MaxClusterVersion is the highest that this node's release knows.

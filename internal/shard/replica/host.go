@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -30,6 +31,7 @@ type Shared struct {
 	Config    Config
 	NodeID    ids.NodeID
 	Runtime   env.Runtime
+	Cork      *rounds.Cork
 	Logger    *slog.Logger
 	FS        vfs.FS
 	Layout    catalog.Layout

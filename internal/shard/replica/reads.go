@@ -61,11 +61,7 @@ func (p *readPipeline) advanceRounds() {
 		p.sendReplies()
 	}
 	if p.IsRoundDue(l.writes.HasProposedAt(l.now)) {
-		if delay := l.writes.GetReadDelay(l.now); delay > 0 {
-			l.writes.wakeAfter(delay)
-		} else {
-			p.startRound()
-		}
+		p.startRound()
 	}
 }
 

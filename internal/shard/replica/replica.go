@@ -108,7 +108,7 @@ func Start(shared *Shared, options Options) *Replica {
 	if options.FirstLeader != 0 && r.applied.Split != nil {
 		r.cutoverEntry = r.applied.Entry
 	}
-	r.queue, r.watches.replica = env.NewBatchQueue(shared.Runtime, r.processBatch), r
+	r.queue, r.watches.replica = env.NewBatchQueue(shared.Cork.GetRuntime(), r.processBatch), r
 	view := &View{Shard: r.applied.Shard, Split: r.applied.Split}
 	if record.Recovering {
 		view.RecoveryReason = fmt.Sprintf("the disk of node %d may be out of date", shared.NodeID)

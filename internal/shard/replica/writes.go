@@ -147,7 +147,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 	}
 	// Only the further fetches of a busy shard yield, so a quiet one waits for none, and none stalls.
 	if isFirst {
-		r.shared.Runtime.Go(fetchRows)
+		r.shared.Cork.GetRuntime().Go(fetchRows)
 		return
 	}
 	r.shared.FetchScheduler.Submit(&w.fetches, func() (isDone bool) { fetchRows(); return true })

@@ -21,6 +21,8 @@ const (
 	minParallelFetchCalls = 16
 	slowFetchDuration     = time.Millisecond / 2
 	maxRunningFetches     = 16
+	// maxFetchWait counts from the start of the oldest fetch, so a stuck one delays only one entry.
+	maxFetchWait = time.Millisecond
 	// maxUnevaluatedCalls and maxUnevaluatedBytes bound what has left the admission queue.
 	maxUnevaluatedCalls = 4096
 	maxUnevaluatedBytes = 8 << 20
@@ -49,6 +51,7 @@ type Fetch[C any] struct {
 	// startIndex was applied before the fetch started. The evaluator keeps every
 	// later effect until the fetch has been evaluated.
 	startIndex ids.Index
+	startTime  time.Duration
 	// size estimates the calls' share of an entry.
 	size   int
 	isDone bool
@@ -104,11 +107,19 @@ func (p *Pipeline[C]) getLargeBacklogBytes() (byteCount int) {
 // BeginFetch registers f, whose task must read a state that includes applied.
 // size estimates what the calls add to an entry. FinishFetch or CancelFetch must follow.
 func (p *Pipeline[C]) BeginFetch(f *Fetch[C], size int, applied ids.Index, now time.Duration) {
-	f.size, f.startIndex, f.Expiry = size, applied, now+admission.MaxWait
+	f.size, f.startIndex, f.startTime, f.Expiry = size, applied, now, now+admission.MaxWait
 	p.fetches = append(p.fetches, f)
 	p.runningCount++
 	p.unevaluatedCalls += len(f.Calls)
 	p.unevaluatedBytes += size
+}
+
+// getFetchDeadline returns the time until which fetched writes wait for running fetches, so that a round makes one entry.
+func (p *Pipeline[C]) getFetchDeadline() time.Duration {
+	if p.runningCount == 0 {
+		return 0
+	}
+	return p.fetches[0].startTime + maxFetchWait
 }
 
 // HasFetchThrough reports whether a fetch is left that began while the applied index was at most index.

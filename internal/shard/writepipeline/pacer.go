@@ -2,18 +2,10 @@ package writepipeline
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
 const (
-	// An entry costs three syncs and a dozen socket calls whatever it holds. So each write delays
-	// the next entry by spacingPerWrite, which has no effect below 1/spacingPerWrite writes a second.
-	// A large entry's delay is spacingPerRoot times the square root of its writes, which makes
-	// it proportional to the rate: 2 ms at 128,000 writes a second, and maxSpacing at twice that.
-	spacingPerWrite = 8 * time.Microsecond
-	spacingPerRoot  = 125 * time.Microsecond
-	maxSpacing      = 4 * time.Millisecond
 	// flowTimeout is the longest gap between the entries of a busy leader.
 	flowTimeout = 5 * time.Millisecond
 
@@ -26,14 +18,14 @@ const (
 	maxEntryDelay = time.Second
 )
 
-// entryPacer spaces a leader's entries, and slows them under pressure: a number
+// entryPacer slows a leader's entries under pressure: a number
 // from 0 to 1 that says how far storage or a split has fallen behind.
 type entryPacer struct {
-	// No entry is proposed before pacedTime, and none but a full one before spacedTime.
-	pacedTime, spacedTime time.Duration
-	entryTime             time.Duration // of the last entry
-	pacedRate             float64       // the bytes per second from which pacedTime follows
-	pressure              float64
+	// No entry is proposed before pacedTime.
+	pacedTime time.Duration
+	entryTime time.Duration // of the last entry
+	pacedRate float64       // the bytes per second from which pacedTime follows
+	pressure  float64
 	// followerLimit is in bytes per second. Zero means none.
 	followerLimit float64
 }
@@ -64,32 +56,14 @@ func (p *entryPacer) setPressure(pressure float64, now time.Duration) {
 	}
 }
 
-func (p *entryPacer) getDueTime(entryBytes int) time.Duration {
-	if entryBytes >= maxEntryBytes {
-		return p.pacedTime
-	}
-	return max(p.pacedTime, p.spacedTime)
-}
-
-// getRoundDelay returns how long a round of reads waits, so that its heartbeats
-// share the frames of an entry.
-func (p *entryPacer) getRoundDelay(now time.Duration) time.Duration {
-	if now == p.entryTime {
-		return 0
-	}
-	return max(p.spacedTime-now, 0)
-}
-
 func (p *entryPacer) isFlowing(now time.Duration) bool { return now < p.entryTime+flowTimeout }
 
 func (p *entryPacer) getEntryLimit() int {
-	interval := max(PacingInterval, p.spacedTime-p.entryTime)
-	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*interval.Seconds()))
+	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*PacingInterval.Seconds()))
 }
 
-func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
-	rootSpacing := time.Duration(math.Sqrt(float64(writeCount)) * float64(spacingPerRoot))
-	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, rootSpacing, maxSpacing)
+func (p *entryPacer) countEntry(entryBytes int, now time.Duration) {
+	p.entryTime = now
 	if p.getBytesPerSecond() < unpacedBytesPerSecond {
 		p.pacedRate = p.getBytesPerSecond()
 		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), maxEntryDelay)

@@ -141,7 +141,10 @@ func (p *Pipeline[C]) isWithinOwnLimits(hasWork bool, size int, now time.Duratio
 	if p.window.maxBytes > 0 && len(p.proposals)*MaxFetchBytes >= p.window.maxBytes {
 		return false, 0
 	}
-	due := p.pacer.getDueTime(size)
+	due := p.pacer.pacedTime
+	if size < maxEntryBytes {
+		due = max(due, p.getFetchDeadline())
+	}
 	if p.needsEntry {
 		due = min(due, p.pacer.entryTime+maxEntryDelay)
 	}
@@ -234,7 +237,7 @@ func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
 	if p.member != nil {
 		next.sharedEntry = p.addSharedEntry(next.EntryBytes, next.Time)
 	}
-	p.pacer.countEntry(len(next.Calls), next.EntryBytes, next.Time)
+	p.pacer.countEntry(next.EntryBytes, next.Time)
 }
 
 // PopCommitted removes the oldest proposal if commit covers it, and else returns nil.
@@ -280,11 +283,6 @@ func (p *Pipeline[C]) Trim() {
 	if p.IsStarted() {
 		p.evaluator.Trim()
 	}
-}
-
-// GetReadDelay returns how long a round of reads should wait, so that its heartbeats share the frames of an entry.
-func (p *Pipeline[C]) GetReadDelay(now time.Duration) time.Duration {
-	return p.pacer.getRoundDelay(now)
 }
 
 // HasProposedAt reports whether the last entry was proposed at now.

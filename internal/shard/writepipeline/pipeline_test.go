@@ -57,8 +57,10 @@ func (l *testLeader) runFetch(requests ...*pb.Request) *Fetch[*pb.Request] {
 	return f
 }
 
+const proposalInterval = 4 * time.Millisecond
+
 func (l *testLeader) proposeIfDue() *Proposal[*pb.Request] {
-	l.now += maxSpacing
+	l.now += proposalInterval
 	if isDue, _ := l.IsEntryDue(l.now); !isDue {
 		return nil
 	}
@@ -170,7 +172,7 @@ func TestCompressedEntriesCountAtTheirFullSizeUntilApplied(t *testing.T) {
 	l.SetDiskContended(true)
 	for range maxUnappliedBytes/pb.MaxValueBytes + 1 {
 		l.FinishFetch(l.runFetch(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_PUT, Value: make([]byte, pb.MaxValueBytes)})))
-		l.now += maxSpacing
+		l.now += proposalInterval
 		l.proposeIfDue()
 		l.PopCommitted(math.MaxInt64, 0)
 	}

@@ -57,7 +57,7 @@ func (l *quietLeader) submitReclassified(write *pb.Request) {
 // applyNextEntry returns the next entry, or nil if none is due within timeout.
 func (l *quietLeader) applyNextEntry(timeout time.Duration) *Proposal[*pb.Request] {
 	for end := l.now + timeout; l.now < end; {
-		l.model.runFor(maxSpacing)
+		l.model.runFor(proposalInterval)
 		if l.proposeIfDue() != nil {
 			committed := l.PopCommitted(ids.Index(len(l.log)), l.now)
 			l.applyNext()
@@ -183,8 +183,8 @@ func TestLargeExcessOfSmallEntryDoesNotDelayTheNext(t *testing.T) {
 	f := l.runFetch(newIncrement())
 	l.FinishFetch(f)
 	for isDue := false; !isDue; isDue, _ = l.IsEntryDue(l.now) {
-		l.model.runFor(maxSpacing)
-		l.now += maxSpacing
+		l.model.runFor(proposalInterval)
+		l.now += proposalInterval
 	}
 	l.member.recordCommit(l.addSharedEntry(largeValueBytes, l.now), 0, l.now)
 	l.removeFetch(f)

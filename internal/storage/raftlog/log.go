@@ -14,6 +14,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 )
 
 const (
@@ -36,6 +37,8 @@ type Options struct {
 	Directory string
 	Runtime   env.Runtime
 	Logger    *slog.Logger
+	// Cork, if set, lets the groups that are at work share a sync, and the frames that follow it.
+	Cork *rounds.Cork
 	// SegmentBytes is the size at which a segment ends. 0 means 16 MiB.
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries kept in memory. 0 means 64 MiB.
@@ -160,7 +163,7 @@ func (l *Log) appendLocked(done func(), writes []Write) {
 func (l *Log) postFlush() {
 	if !l.isFlushPosted {
 		l.isFlushPosted = true
-		l.writer.queue.Post(l.writer.flushTask)
+		l.options.Cork.DeferFlush(func() { l.writer.queue.Post(l.writer.flushTask) })
 	}
 }
 

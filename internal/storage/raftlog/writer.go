@@ -127,12 +127,14 @@ func (w *writer) syncBatch() {
 	w.header.Address.Offset += int64(len(w.buffer))
 	l.segments.recordBatch(w.header.Address.Offset, w.header.FirstSegment)
 	l.options.OnSynced(w.header.Position)
+	l.options.Cork.BeginTasks(len(w.records))
 	for _, r := range w.records {
 		l.pendingBytes.Add(-r.byteCount)
 		if r.done != nil {
 			r.done()
 		}
 	}
+	l.options.Cork.EndTasks(len(w.records))
 	clear(w.records)
 	w.records = w.records[:0]
 	if cap(w.buffer) > 2*maxBatchBytes { // one record was larger than any batch

@@ -1,0 +1,161 @@
+package rounds
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const (
+	// An interval is zero, or minInterval times a power of two, so nodes with different ones still share starts.
+	minInterval, maxInterval = 2 * time.Millisecond, 16 * time.Millisecond
+	// From busyRatePerCore requests a second on, a node without rounds would use most of its CPU.
+	busyRatePerCore = 2000
+	// A round of under minRoundRequests saves too little for its delay. One of maxRoundRequests needs to grow no further.
+	minRoundRequests, maxRoundRequests = 6, 768
+
+	// Each window chooses the interval of the next.
+	windowDuration = 16 * maxInterval
+	// A shard is busy if it has minShardSamples of a window's first maxSampleCount requests.
+	minShardSamples, maxSampleCount = 3, 256
+
+	// One round in probePeriod measures what arrives in its last 1/probeDivisor.
+	probePeriod, probeDivisor = 4, 4
+	// Pacing begins with a trial, in each trialPeriod-th window: trialFactor times the interval, until trialRequestCount requests are due.
+	trialPeriod, trialFactor, trialRequestCount = 4, 4, 24
+)
+
+// Pacer chooses when a node reads its clients' requests. It is safe for concurrent use.
+//
+// Rounds start at multiples of the interval on the wall clock. Nodes with synchronized clocks
+// therefore send their entries together, and a follower syncs those of all its leaders at once.
+//
+// Callers that wait for a response before their next request would lose throughput to any
+// interval. Their requests arrive in one part of a long round, and the node is then not paced.
+type Pacer struct {
+	coreCount int
+
+	mutex    sync.Mutex
+	interval time.Duration
+	isTrial  bool
+	trialEnd time.Time
+	// wasUnsteady is the result of the previous window's probes. One such window can be a client's pause.
+	wasUnsteady bool
+
+	windowStart               time.Time
+	requestCount, sampleCount int
+	shardSamples              map[ids.ShardID]int
+	earlyBytes, lateBytes     int
+}
+
+// NewPacer returns the Pacer of an idle node.
+func NewPacer(coreCount int) *Pacer {
+	return &Pacer{coreCount: coreCount, shardSamples: make(map[ids.ShardID]int)}
+}
+
+// CountRequests records count requests. It calls getShard for a sample of their indexes.
+func (p *Pacer) CountRequests(count int, getShard func(index int) ids.ShardID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.requestCount += count
+	for index := range min(count, maxSampleCount-p.sampleCount) {
+		p.shardSamples[getShard(index)]++
+		p.sampleCount++
+	}
+}
+
+// RecordProbe takes the bytes of one round that arrived before its probeTime, and after.
+func (p *Pacer) RecordProbe(earlyBytes, lateBytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.earlyBytes, p.lateBytes = p.earlyBytes+earlyBytes, p.lateBytes+lateBytes
+}
+
+// ScheduleRound returns the start of the next round, or zero if each request starts one
+// at once. Unless probeTime is zero, the caller should call RecordProbe for that round.
+func (p *Pacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.updateInterval(now); p.interval == 0 {
+		return time.Time{}, time.Time{}
+	}
+	interval, wall := p.interval, time.Duration(now.UnixNano())
+	if p.isTrial {
+		interval = p.getTrialInterval()
+	}
+	// Add keeps the monotonic reading, so a step of the wall clock cannot lengthen the wait.
+	start = now.Add(interval - wall%interval)
+	if wall%interval < interval/probeDivisor && (p.isTrial || isProbed(uint64(wall/interval))) {
+		probeTime = start.Add(-interval / probeDivisor)
+	}
+	return start, probeTime
+}
+
+// isProbed hashes roundNumber, because callers that return every second round would evade a fixed period.
+func isProbed(roundNumber uint64) bool {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return roundNumber*goldenRatio < math.MaxUint64/probePeriod
+}
+
+func (p *Pacer) updateInterval(now time.Time) {
+	age, wall := now.Sub(p.windowStart), time.Duration(now.UnixNano())
+	if p.isTrial && !now.Before(p.trialEnd) {
+		if p.isTrial = false; p.isUnsteady() {
+			p.interval = 0
+		}
+	}
+	if age < windowDuration {
+		return
+	}
+	rate := float64(p.requestCount) / age.Seconds()
+	target, isUnsteady := p.chooseInterval(rate), p.isUnsteady()
+	switch {
+	case isUnsteady && p.wasUnsteady:
+		p.interval = 0
+	case p.interval > 0:
+		p.interval = target
+	case target > 0 && wall/windowDuration%trialPeriod == 0: // All nodes try together, because their callers are the same.
+		p.interval, p.isTrial = target, true
+		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.getTrialInterval()*(probeDivisor-1)/probeDivisor)
+	}
+	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
+	p.requestCount, p.sampleCount, p.earlyBytes, p.lateBytes = 0, 0, 0, 0
+	clear(p.shardSamples)
+}
+
+func (p *Pacer) getTrialInterval() time.Duration { return min(trialFactor*p.interval, maxInterval) }
+
+// isUnsteady reports whether the window's probes found under half, or over twice, the late bytes of steady arrivals.
+func (p *Pacer) isUnsteady() bool {
+	totalBytes := p.earlyBytes + p.lateBytes
+	return 2*probeDivisor*p.lateBytes < totalBytes || probeDivisor*p.lateBytes > 2*totalBytes
+}
+
+// chooseInterval returns the interval for rate requests a second, if that rate does not depend on it.
+// It grows with each busy shard, which keeps the rate of entries constant.
+func (p *Pacer) chooseInterval(rate float64) time.Duration {
+	shardCount := 0
+	for _, count := range p.shardSamples {
+		if count >= minShardSamples {
+			shardCount++
+		}
+	}
+	target := time.Duration(shardCount) * minInterval
+	if rate >= float64(busyRatePerCore*p.coreCount) {
+		target *= 2
+	}
+	// The longest interval raises the p99, unless shards would otherwise queue for cores.
+	if shardCount < 2*p.coreCount {
+		target = min(target, maxInterval/2)
+	}
+	interval := minInterval
+	for interval < min(target, maxInterval) && 2*rate*interval.Seconds() <= maxRoundRequests {
+		interval *= 2
+	}
+	if rate*interval.Seconds() < minRoundRequests {
+		return 0
+	}
+	return interval
+}
