@@ -19,6 +19,9 @@ const (
 	catchUpShare = 0.5
 	// minFollowerBytesPerSecond is admitted even if the follower applies nothing.
 	minFollowerBytesPerSecond = 16 << 10
+	// After a lag, the limit doubles each rampDoublingTime, for rampDuration. Lifted
+	// at once, it would release all queued writes before the next lag could show.
+	rampDoublingTime, rampDuration = 500 * time.Millisecond, 5 * time.Second
 )
 
 // FollowerSample is what a leader knows of a follower at one moment.
@@ -41,6 +44,8 @@ type FollowerPace struct {
 	startTime, updateTime, progressTime time.Duration
 	applyRate                           float64 // in bytes per second
 	isLagging                           bool
+	// lagEndTime is that of the last lag, and of the stalls that followed it, or zero.
+	lagEndTime time.Duration
 }
 
 // Update must be called several times within each LagDuration while the shard takes writes.
@@ -58,19 +63,30 @@ func (f *FollowerPace) Update(sample FollowerSample, now time.Duration) {
 	if !f.isLagging || sample.AppliedBytes > 0 || sample.StoragePressure < f.last.StoragePressure {
 		f.progressTime = now
 	}
+	if f.isLagging || f.isRamping() && (sample.IsLate || sample.StoragePressure >= 1) {
+		f.lagEndTime = now
+	}
 	f.last, f.updateTime, f.isLagging = sample, now, isLagging
+}
+
+func (f *FollowerPace) isRamping() bool {
+	return f.lagEndTime != 0 && f.updateTime-f.lagEndTime < rampDuration
 }
 
 // GetBytesPerSecond returns the rate at which the follower falls no further behind. It is infinite if it keeps up.
 func (f *FollowerPace) GetBytesPerSecond() float64 {
 	rate := max(catchUpShare*f.applyRate, minFollowerBytesPerSecond)
-	switch {
-	case f.isLagging:
+	if f.isLagging {
 		return rate
-	case f.last.StoragePressure > 0:
-		return max(rate, getPressureRate(f.last.StoragePressure))
 	}
-	return math.Inf(1)
+	limit := math.Inf(1)
+	if f.isRamping() {
+		limit = rate / catchUpShare / signals.GetDecayFactor(f.updateTime-f.lagEndTime, rampDoublingTime)
+	}
+	if f.last.StoragePressure > 0 {
+		limit = min(limit, max(rate, getPressureRate(f.last.StoragePressure)))
+	}
+	return limit
 }
 
 // MayLag reports whether the follower lags, or has a backlog whose age a new leader cannot know yet,
