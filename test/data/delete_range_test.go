@@ -71,6 +71,7 @@ func TestRangeDeleteThroughEachInterface(t *testing.T) {
 	for message, arguments := range map[string][]string{
 		"add --all":           {"--prefix", ""},
 		`["seat", max)`:       {"--start", "seat"},
+		`["", "t")`:           {"--start", "", "--end", "t"},
 		"give either KEY":     {"seat", "--prefix", "seat"},
 		"needs a range":       {"seat/e1", "--dry-run"},
 		"a condition needs":   {"--prefix", "seat", "--if-present"},

@@ -31,7 +31,7 @@ The shards of a range delete their parts in key order, each atomically.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, selection := command.Flags(), addRangeFlags(command)
-	isUnbounded := flags.Bool("all", false, "allow a range without an end; alone, delete every record of the cluster")
+	isUnbounded := flags.Bool("all", false, "allow a range without a start or an end; alone, delete every record of the cluster")
 	isDryRun := flags.Bool("dry-run", false, "count the range's records, and delete nothing")
 	options.setKeyWriteAction(command, selection.encoding, func(key string, _ []string, options []client.Option) (client.Op, error) {
 		return client.OpDelete(key, options...), nil
@@ -52,8 +52,8 @@ The shards of a range delete their parts in key order, each atomically.`,
 		if err != nil {
 			return err
 		}
-		if selection.prefix == "" && selection.end == "" && !*isUnbounded {
-			return newUsageError("--prefix and --end are empty; to delete every key in %v, add --all", deleted)
+		if selection.prefix == "" && (selection.start == "" || selection.end == "") && !*isUnbounded {
+			return newUsageError("--prefix is empty, and so is --start or --end; to delete every key in %v, add --all", deleted)
 		}
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
 			if *isDryRun {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,15 +61,11 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 	}
 	defer replacement.Close()
 	if _, err := runTransfer(command, "verified", func(progress *backup.Progress) error {
-		source, err := backup.Open(ctx, location, read, options.Ranges, progress)
+		source, err := openBackup(command, location, read, options.Ranges, progress)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		if !source.Manifest.IsConsistent {
-			options.Notify(perShardWarning)
-		}
-		options.Notify("Reading the state of " + source.Manifest.StartedAt.UTC().Format(time.RFC3339Nano) + ".")
 		return replacement.ReadBackup(ctx, source, store.ClusterID(), progress)
 	}); err != nil {
 		return err
