@@ -130,10 +130,10 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 	// Each of the six actions goes to two shards. The fifth step sets the first fence.
 	for suspendedStep := 6; suspendedStep <= 12; suspendedStep++ {
 		loadKeys(t, store, "bad", seats...)
-		stepCount, isSuspended, mayContinue, result := 0, make(chan struct{}), make(chan struct{}), make(chan error)
+		stepCount, isSuspended, mayContinue, result := new(atomic.Int64), make(chan struct{}), make(chan struct{}), make(chan error)
 		go func() {
 			result <- replaceSeats(t, hookedStore{store, func(*pb.RestoreStep) {
-				if stepCount++; stepCount == suspendedStep {
+				if int(stepCount.Add(1)) == suspendedStep {
 					close(isSuspended)
 					<-mayContinue
 				}
