@@ -101,6 +101,7 @@ func (s *Store) measureGarbage(deletionCount int64) *garbageMeasurement {
 	}
 	defer snapshot.Close()
 	err = s.db.SampleRows(garbageSampleCount, func(key, sampled []byte, byteCount int64) {
+		s.engine.scanYielder.Yield()
 		newest, closer, err := snapshot.files.GetReader().Get(key)
 		if err != nil {
 			if errors.Is(err, pebble.ErrNotFound) {

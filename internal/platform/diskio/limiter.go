@@ -117,7 +117,7 @@ func (l *limiter) endForeground(start time.Duration) {
 }
 
 func (l *limiter) isSlowLocked(latency time.Duration) bool {
-	return latency > 2*l.bandwidth.minLatency+minTolerance+time.Duration(l.bandwidth.urgency*float64(urgentTolerance-minTolerance))
+	return latency > 2*l.bandwidth.minLatency+l.bandwidth.runQueueDelay+minTolerance+time.Duration(l.bandwidth.urgency*float64(urgentTolerance-minTolerance))
 }
 
 // shouldYield reports whether the disk is too slow, at this moment, for foreground I/O and a piece.

@@ -85,12 +85,12 @@ func (*backgroundWriter) SyncTo(int64) (fullSync bool, err error) { return false
 
 func (f *backgroundWriter) Sync() error {
 	f.limiter.countOperation()
-	return f.File.Sync()
+	return syncFile(f.File)
 }
 
 func (f *backgroundWriter) SyncData() error {
 	f.limiter.countOperation()
-	return f.File.SyncData()
+	return syncFileData(f.File)
 }
 
 // foregroundReader times the reads that miss the page cache.
