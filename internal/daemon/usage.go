@@ -18,32 +18,57 @@ const windowSampleCount = 2
 
 // usageMonitor samples the process's CPU time, its waits for a core and its heap.
 type usageMonitor struct {
-	latest atomic.Pointer[signals.Resources]
-	stop   func()
+	coreCount float64
+	latest    atomic.Pointer[usageReading]
+	stop      func()
+}
+
+type usageSample struct {
+	time    time.Time
+	cpuTime time.Duration
+	cores   cputime.CoreTimes
+	delays  *runqueue.Delays
+}
+
+type usageReading struct {
+	signals.Resources
+	// window is in order of time, and is not empty.
+	window []usageSample
+}
+
+func readUsageSample() usageSample {
+	return usageSample{time.Now(), cputime.Read(), cputime.ReadCores(), runqueue.ReadDelays()}
 }
 
 func startUsageMonitor(nodeBudget *budget.Budget) *usageMonitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	monitor := &usageMonitor{stop: cancel}
-	monitor.latest.Store(&signals.Resources{})
+	monitor := &usageMonitor{coreCount: nodeBudget.Limits.CoreCount, stop: cancel}
+	monitor.latest.Store(&usageReading{window: []usageSample{readUsageSample()}})
 	go monitor.sampleUsage(ctx, nodeBudget)
 	return monitor
 }
 
-// getCPUSignals leaves the other resources' signals zero.
-func (m *usageMonitor) getCPUSignals() signals.Resources { return *m.latest.Load() }
+// getCPUSignals leaves the other resources' signals zero. A surge's backlog grows until
+// its saturation shows, so CPUUtilization rises without waiting for the window.
+func (m *usageMonitor) getCPUSignals() signals.Resources {
+	reading, current := m.latest.Load(), usageSample{time: time.Now(), cpuTime: cputime.Read()}
+	resources := reading.Resources
+	for _, earlier := range reading.window {
+		if current.time.Sub(earlier.time) >= signals.SampleInterval/2 {
+			resources.CPUUtilization = max(resources.CPUUtilization, m.getUtilization(earlier, current))
+		}
+	}
+	resources.CoreUtilization = max(resources.CoreUtilization, resources.CPUUtilization)
+	return resources
+}
+
+func (m *usageMonitor) getUtilization(earlier, later usageSample) float64 {
+	usedCores := float64(later.cpuTime-earlier.cpuTime) / float64(later.time.Sub(earlier.time))
+	return min(usedCores/min(m.coreCount, float64(runtime.GOMAXPROCS(0))), 1)
+}
 
 func (m *usageMonitor) sampleUsage(ctx context.Context, nodeBudget *budget.Budget) {
-	type usageSample struct {
-		time    time.Time
-		cpuTime time.Duration
-		cores   cputime.CoreTimes
-		delays  *runqueue.Delays
-	}
-	readSample := func() usageSample {
-		return usageSample{time.Now(), cputime.Read(), cputime.ReadCores(), runqueue.ReadDelays()}
-	}
-	window := []usageSample{readSample()}
+	window := m.latest.Load().window
 	ticker := time.NewTicker(signals.SampleInterval)
 	defer ticker.Stop()
 	for {
@@ -54,14 +79,13 @@ func (m *usageMonitor) sampleUsage(ctx context.Context, nodeBudget *budget.Budge
 		}
 		nodeBudget.SetLiveHeapBytes(heap.GetLiveBytes())
 		nodeBudget.SetOpenFileLimit(budget.ReadOpenFileLimit())
-		latest := readSample()
+		latest := readUsageSample()
 		window = append(window[max(0, len(window)-windowSampleCount):], latest)
 		oldest := window[0]
-		usedCores := float64(latest.cpuTime-oldest.cpuTime) / float64(latest.time.Sub(oldest.time))
-		utilization := min(usedCores/min(nodeBudget.Limits.CoreCount, float64(runtime.GOMAXPROCS(0))), 1)
-		m.latest.Store(&signals.Resources{
+		utilization := m.getUtilization(oldest, latest)
+		m.latest.Store(&usageReading{window: window, Resources: signals.Resources{
 			RunQueueDelay:  latest.delays.GetP99Since(oldest.delays),
 			CPUUtilization: utilization, CoreUtilization: max(utilization, latest.cores.GetUtilizationSince(oldest.cores)),
-		})
+		}})
 	}
 }
