@@ -3868,8 +3868,10 @@ type Replica struct {
 	ReplacesReplicaId uint64 `protobuf:"varint,4,opt,name=replaces_replica_id,json=replacesReplicaId,proto3" json:"replaces_replica_id,omitempty"`
 	// For a learner: the voter that sends its first snapshot. Zero below cluster version 2.
 	SourceReplicaId uint64 `protobuf:"varint,5,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a learner: requests queue up until it serves, so its snapshot is not paced.
+	Urgent        bool `protobuf:"varint,130,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -3935,6 +3937,13 @@ func (x *Replica) GetSourceReplicaId() uint64 {
 		return x.SourceReplicaId
 	}
 	return 0
+}
+
+func (x *Replica) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 // Shard describes one Raft group, which owns the keys in [start, end).
@@ -4554,14 +4563,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fmin_direct_rate\x18( \x01(\rR\rminDirectRate\x12\x1f\n" +
 	"\vleader_rate\x18) \x01(\rR\n" +
 	"leaderRate\x12-\n" +
-	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xb1\x02\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xca\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x18.splitkv.v1.Replica.RoleR\x04role\x12.\n" +
 	"\x13replaces_replica_id\x18\x04 \x01(\x04R\x11replacesReplicaId\x12*\n" +
-	"\x11source_replica_id\x18\x05 \x01(\x04R\x0fsourceReplicaId\"d\n" +
+	"\x11source_replica_id\x18\x05 \x01(\x04R\x0fsourceReplicaId\x12\x17\n" +
+	"\x06urgent\x18\x82\x01 \x01(\bR\x06urgent\"d\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

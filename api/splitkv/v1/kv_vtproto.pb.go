@@ -1232,6 +1232,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.Role = m.Role
 	r.ReplacesReplicaId = m.ReplacesReplicaId
 	r.SourceReplicaId = m.SourceReplicaId
+	r.Urgent = m.Urgent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2951,6 +2952,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.SourceReplicaId != that.SourceReplicaId {
+		return false
+	}
+	if this.Urgent != that.Urgent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6150,6 +6154,18 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Urgent {
+		i--
+		if m.Urgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SourceReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceReplicaId))
 		i--
@@ -7640,6 +7656,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.SourceReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceReplicaId))
+	}
+	if m.Urgent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15783,6 +15802,26 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24342,6 +24381,26 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -175,6 +175,8 @@ type Action struct {
 	PartCount int
 	// Source sends a move's snapshot. If it is zero, the leader chooses.
 	Source ids.NodeID
+	// IsUrgent means that a backlog grows until the move has ended.
+	IsUrgent bool
 	// ConcurrentTargets holds To of the shard's other moves, and then zeros.
 	ConcurrentTargets [ReplicationFactor - 1]ids.NodeID
 }
@@ -202,7 +204,7 @@ func (a Action) Command() *peerpb.Command {
 	command := &peerpb.Command{ShardId: uint64(a.Shard)}
 	switch a.Kind {
 	case MoveReplica:
-		move := &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To), SourceNodeId: uint64(a.Source)}
+		move := &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To), SourceNodeId: uint64(a.Source), Urgent: a.IsUrgent}
 		for _, target := range a.ConcurrentTargets {
 			if target != 0 {
 				move.ConcurrentNodeIds = append(move.ConcurrentNodeIds, uint64(target))

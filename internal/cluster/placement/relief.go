@@ -17,6 +17,8 @@ const (
 	diskTargetUtilization = 0.55
 	targetUtilization     = 0.4
 	toleratedSkew         = 1.15
+	// A saturated node serves about its capacity, so only demand of minUnmetDemandRatio times that is a growing backlog.
+	minUnmetDemandRatio = 1.05
 	// After a relief action, the target's work stays below this share of the source's work before it.
 	maxTargetShare = 0.9
 	// A relief action sheds at least this share of the source's work.
@@ -171,12 +173,12 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 		if from.getDensity(s) < minDensity {
 			return false
 		}
-		if source := s.findSource(from); source == nil || !s.canMove(from) || onlyLeaders && s.leader != from {
+		if source, leaving := s.findSource(from), s.findLeavingVoter(from); source == nil || leaving == nil || onlyLeaders && s.leader != from {
 			minDensity = max(minDensity, from.getDensity(s)/maxDensityRatio)
-		} else if to := r.findTarget(s, from); to != nil {
+		} else if to := r.findTarget(s, from, leaving); to != nil {
 			move := Action{
-				Kind: MoveReplica, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Source: source.getID(),
-				Reason: reliefReasons[from.overload.resource],
+				Kind: MoveReplica, Shard: s.ShardID(), From: leaving.getID(), To: to.getID(), Source: source.getID(),
+				Reason: reliefReasons[from.overload.resource], IsUrgent: from.hasUnmetDemand(),
 			}
 			for index, other := range s.running {
 				move.ConcurrentTargets[index] = other.To
@@ -186,6 +188,24 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 		}
 	}
 	return false
+}
+
+// hasUnmetDemand reports whether the overloaded node's cores cannot serve its present work.
+func (n *node) hasUnmetDemand() bool {
+	return n.overload.resource == pb.Resource_RESOURCE_CPU && n.reportedWork[requestCost] > minUnmetDemandRatio*n.overload.capacity
+}
+
+// findLeavingVoter returns the voter whose move would relieve from, or nil if s cannot move now. While requests
+// queue up, a silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
+func (s *shard) findLeavingVoter(from *node) *node {
+	if s.canMove(from) {
+		return from
+	}
+	index := slices.IndexFunc(s.voters, func(n *node) bool { return n.Health != Live })
+	if index < 0 || s.busy || s.leader != from || !from.hasUnmetDemand() {
+		return nil
+	}
+	return s.voters[index]
 }
 
 // canMove allows a move off from beside others for relief, unless from is their source.
@@ -214,7 +234,7 @@ func (s *shard) findSource(from *node) (best *node) {
 		}
 	}
 	for _, n := range s.voters {
-		if !s.isMovingTo(n) && !n.isLagging && n.hasSendSlot() && (len(s.running) == 0 || n.sendSlots == 0 || !n.isOverloaded()) &&
+		if n.Health == Live && !s.isMovingTo(n) && !n.isLagging && n.hasSendSlot() && (len(s.running) == 0 || n.sendSlots == 0 || !n.isOverloaded()) &&
 			(best == nil || getRank(n) < getRank(best)) {
 			best = n
 		}
@@ -227,15 +247,16 @@ func (n *node) isOverloaded() bool {
 	return n.overload != nil && n.reportedWork[n.overload.dimension] > n.overload.getTargetWork()
 }
 
-func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
+// findTarget returns the node that should replace leaving, and take the work of s off from.
+func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 	d := from.overload.dimension
-	shifted, tolerated := s.getWorkOn(from)[d], s.countConflicts(from, from)
+	shifted, tolerated := s.getWorkOn(from)[d], s.countConflicts(leaving, leaving)
 	for _, to := range r.candidates {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
 		if !isFull && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
-			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated && !r.conflictsWithLeaving(s, from, to) {
+			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, leaving) <= tolerated && !r.conflictsWithLeaving(s, leaving, to) {
 			best = to
 		}
 	}

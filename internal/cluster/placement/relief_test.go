@@ -401,3 +401,27 @@ func TestOnlyRequestsBesideABulkLoadCountAsDemand(t *testing.T) {
 		require.Equal(t, expectedSplitCount, countActions(actions, SplitShard), writesPerSecond)
 	}
 }
+
+func TestMovesAreUrgentOnlyIfTheSplitDoesNotSuffice(t *testing.T) {
+	for writesPerSecond, expected := range map[float64]bool{150_000: false, 250_000: true} {
+		m := newModel(9)
+		m.addShard(writesPerSecond, 1, 2, 3)
+		move := m.run(t, drainDuration+time.Second)[1]
+		require.Equal(t, MoveReplica, move.Kind)
+		require.Equal(t, expected, move.Command().GetMove().Urgent, writesPerSecond)
+	}
+}
+
+func TestUnmetDemandReplacesASilentVoterBeforeItsTimeout(t *testing.T) {
+	for writesPerSecond, expectsMoves := range map[float64]bool{140_000: false, 200_000: true} {
+		m := newModel(9)
+		m.Nodes[2].Health = Suspect
+		for index := range ids.NodeID(8) {
+			m.addShard(writesPerSecond/8, 1+index%2, 2-index%2, 3)
+		}
+		actions := m.run(t, 5*time.Second)
+		require.Equal(t, expectsMoves, countActions(actions, MoveReplica) > 0, writesPerSecond)
+		require.Less(t, m.getPeakDemand(), 1.0)
+		require.True(t, !expectsMoves || actions[0].From == 3, "the first action does not replace the silent voter")
+	}
+}

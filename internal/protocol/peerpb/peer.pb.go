@@ -2660,8 +2660,10 @@ type Move struct {
 	SourceNodeId uint64 `protobuf:"varint,5,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	// The targets of the moves beside which this one may run. Any other running move refuses it.
 	ConcurrentNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=concurrent_node_ids,json=concurrentNodeIds,proto3" json:"concurrent_node_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Sets Replica.urgent of the learner.
+	Urgent        bool `protobuf:"varint,130,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -2734,6 +2736,13 @@ func (x *Move) GetConcurrentNodeIds() []uint64 {
 		return x.ConcurrentNodeIds
 	}
 	return nil
+}
+
+func (x *Move) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 type CommandResult struct {
@@ -3733,7 +3742,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x1aautomatic_split_part_count\x18\x0f \x01(\rH\x00R\x17automaticSplitPartCount\x12D\n" +
 	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\b\n" +
 	"\x06action\"\v\n" +
-	"\tGetStatus\"\xd4\x01\n" +
+	"\tGetStatus\"\xed\x01\n" +
 	"\x04Move\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -3744,7 +3753,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12$\n" +
 	"\x0esource_node_id\x18\x05 \x01(\x04R\fsourceNodeId\x12.\n" +
-	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\"\xd5\x01\n" +
+	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\x12\x17\n" +
+	"\x06urgent\x18\x82\x01 \x01(\bR\x06urgent\"\xd5\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +

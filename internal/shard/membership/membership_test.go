@@ -159,3 +159,14 @@ func TestMoveOnAnotherGenerationIsRefused(t *testing.T) {
 	_, err := StartMove(f.View, &peerpb.Move{FromNodeId: 3, ToNodeId: 4, Generation: f.Shard.Generation - 1})
 	require.ErrorContains(t, err, "changed while the move was starting")
 }
+
+func TestOnlyALearnerIsUrgent(t *testing.T) {
+	for version, expected := range map[ids.ClusterVersion]bool{ids.ClusterVersion2: false, ids.ClusterVersion3: true} {
+		f := startMove(t, 2)
+		f.ClusterVersion = version
+		require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 3, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}, Urgent: true}))
+		require.Equal(t, expected, f.Shard.FindReplicaOnNode(5).Urgent)
+		f.progressByNode[5] = currentProgress
+		require.False(t, f.Decide(f.View, 0).Change.Next.FindReplicaOnNode(5).Urgent)
+	}
+}

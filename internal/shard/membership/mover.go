@@ -74,7 +74,9 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 	case target != nil:
 		return nil, fmt.Errorf("shard %d already has a replica on node %d", shard.Id, to)
 	case to != 0:
-		return []*Change{addLearner(shard, to, from.ReplicaID(), chooseSource(view, from.ReplicaID(), ids.NodeID(move.SourceNodeId)))}, nil
+		change := addLearner(shard, to, from.ReplicaID(), chooseSource(view, from.ReplicaID(), ids.NodeID(move.SourceNodeId)))
+		change.Next.FindReplicaOnNode(to).Urgent = move.Urgent && view.ClusterVersion.Allows(ids.FeatureUrgentMoves)
+		return []*Change{change}, nil
 	}
 	if change := enterJoint(view, nil, from); change != nil {
 		return []*Change{change}, nil

@@ -52,3 +52,20 @@ func TestDelayAtEitherEndSlowsTheTransfer(t *testing.T) {
 		require.EqualValues(t, minBytesPerSecond, f.receiver.transfers[transfer.id].end.(*receiver).pacer.getRate(1<<30))
 	}
 }
+
+func TestUrgentLearnerIsNotPaced(t *testing.T) {
+	durations := map[bool]time.Duration{}
+	for _, isUrgent := range []bool{false, true} {
+		f := newFixture(t, 1)
+		f.receiver.options.BytesPerSecond = 4 << 30
+		stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 8)}
+		offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7, Replicas: []*pb.Replica{{ReplicaId: 4, Urgent: isUrgent}}}, ToReplicaId: 4}
+		transfer := f.sender.Send(receiverID, offer, func(_ bool, opened func(Stream, error)) { opened(stream, nil) }, func(error) {})
+		require.True(t, f.RunUntil(func() bool {
+			byteCount, _ := transfer.GetProgress()
+			return int(byteCount) == 8*len(files["e.sst"])
+		}, time.Minute))
+		durations[isUrgent] = f.Elapsed()
+	}
+	require.Less(t, durations[true], durations[false]/2)
+}

@@ -173,6 +173,14 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 	return r.writeChunks()
 }
 
+// getRate returns the limit on the pulls, in bytes per second.
+func (r *receiver) getRate() int64 {
+	if r.isUrgent() {
+		return r.BytesPerSecond
+	}
+	return r.pacer.getRate(r.BytesPerSecond)
+}
+
 // getWindow returns how many chunks may be outstanding, and how many one pull requests.
 func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 	const pullsPerWindow = 4
@@ -181,7 +189,7 @@ func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 	}
 	recentChunks := max(r.lastIntervalChunks, r.nextWrite-r.intervalStart)
 	windowChunks = max(min(minWindowChunks+recentChunks, maxWindowChunks/uint64(r.manager.GetIncomingCount())), minWindowChunks)
-	burstChunks := uint64(float64(r.pacer.getRate(r.BytesPerSecond))*burstDuration.Seconds()) / chunkBytes
+	burstChunks := uint64(float64(r.getRate())*burstDuration.Seconds()) / chunkBytes
 	return windowChunks, max(min(windowChunks/pullsPerWindow, burstChunks, batchChunks), 1)
 }
 
@@ -199,7 +207,7 @@ func (r *receiver) pull() {
 		r.sendPull(r.nextPull, count)
 		for range count {
 			_, _, size := r.locateChunk(r.nextPull)
-			r.nextPullTime = max(r.nextPullTime, now-burstDuration) + time.Duration(size)*time.Second/time.Duration(r.pacer.getRate(r.BytesPerSecond))
+			r.nextPullTime = max(r.nextPullTime, now-burstDuration) + time.Duration(size)*time.Second/time.Duration(r.getRate())
 			r.intervalBytes += size
 			r.nextPull++
 		}

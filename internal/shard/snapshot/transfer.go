@@ -52,6 +52,10 @@ func (t *Transfer) GetProgress() (byteCount, totalBytes uint64) {
 // GetIndex returns the log index of the store that is being sent, or zero before the receiver accepts.
 func (t *Transfer) GetIndex() ids.Index { return ids.Index(t.index.Load()) }
 
+func (t *Transfer) isUrgent() bool {
+	return t.offer.Shard.FindReplica(ids.ReplicaID(t.offer.ToReplicaId)).GetUrgent()
+}
+
 func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {
 		if !t.isFinished {
