@@ -23,6 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/bootstrap"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/frontend/admin"
@@ -214,7 +215,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})
 	d.admin = admin.New(admin.Options{
-		Self: self, HTTPAddress: httpAddress, Dial: d.dial,
+		Self: self, HTTPAddress: httpAddress, Dial: d.dial, Logger: config.priorityLogger,
 		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
 			return d.bootstrap.Init(ctx, request)
 		},
@@ -229,6 +230,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		return err
 	}
 	pb.RegisterAdminServer(d.server, d.admin)
+	recoverypb.RegisterRecoveryServer(d.server, d.admin)
 	formationpb.RegisterFormationServer(d.server, d.bootstrap)
 
 	if httpListener != nil {

@@ -18,7 +18,7 @@ import (
 //	              +--> PENDING_FROZEN --+-------+
 //	              |                     v       v
 //	cutover -> PENDING -> ACTIVE -> FROZEN -> RETIRED
-//	snapshot ----------->  |  ^
+//	snapshot, recovery ->  |  ^
 //	                       v  | snapshot, or see reinstatement.go
 //	               DAMAGED, REMOVED
 //
@@ -113,10 +113,21 @@ func (s *replicaSet) StartChild(options replica.Options) {
 	s.startLocked(options)
 }
 
+// startCreatedReplica ends the change of a shard whose new record is durable. previous is the record that it replaced, or nil.
+func (s *replicaSet) startCreatedReplica(previous *statepb.Catalog, options replica.Options) {
+	if previous != nil && !isTombstone(previous) && !previous.IsPending() { // StartChild deletes the store of a pending child.
+		s.RemoveDirectory(s.shared.Layout.Store(previous.Directory))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.changing, options.State.Shard.ShardID())
+	s.startLocked(options)
+}
+
 // Retire implements replica.LifeCycle. A frozen child stays pending until its own
 // children let it retire, so an ancestor outlasts its pending descendants at any depth.
 func (s *replicaSet) Retire(parent *replica.Replica) {
-	if s.isNeededByChild(parent.ShardID()) {
+	if s.isNeededByChild(parent.ShardID()) || s.isNeededForRecovery(s.shared.Catalog.Get(parent.ShardID())) {
 		return
 	}
 	s.recordMissedCutoverEpoch(parent)

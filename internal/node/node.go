@@ -34,6 +34,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
@@ -110,6 +111,8 @@ type Node struct {
 	diskCheck     diskCheck
 	peerEpochs    *peerEpochs
 	peerPositions *peerPositions
+	// fence mirrors that of the identity, so that a message takes no lock for it.
+	fence atomic.Pointer[statepb.RecoveryFence]
 	// detectorPeer is a node that the rollback detector named at the start, or zero.
 	detectorPeer ids.NodeID
 	// isNewDirectory means that this process created the data directory, so no copy of it has run.
@@ -134,6 +137,7 @@ type Node struct {
 	verifications verifications
 	captures      captureService
 	archiver      *archiver.Archiver
+	rebuilds      rebuildSet
 }
 
 // Open locks the data directory, creating it if needed, and reads the log.
@@ -179,7 +183,7 @@ func Open(options Options) (_ *Node, err error) {
 		return nil, err
 	}
 	if n.shared.Catalog, err = catalog.Load(n.shared.Log, options.MaxClusterVersion); err == nil {
-		err = n.checkUninitialized()
+		err = cmp.Or(n.checkUninitialized(), n.loadFence())
 	}
 	if err == nil {
 		err = n.checkDisk()
@@ -252,6 +256,9 @@ func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
 func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 	n.options.Cork.BeginTasks(len(messages))
 	defer n.options.Cork.EndTasks(len(messages))
+	if !n.checkRetirement(from, messages) {
+		return
+	}
 	n.shared.Peers.RecordMessage(from)
 	n.shared.Health.ObserveMessages(from, messages, n.shared.Runtime.Elapsed())
 	for _, message := range messages {

@@ -28,7 +28,7 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 		nodes = append(nodes, ids.NodeID(registered.Id))
 	}
 	for _, address := range h.listUnregisteredJoinAddresses() {
-		if member, hasAnswered := h.options.ProbeJoinAddress(address); !hasAnswered {
+		if member, hasAnswered := h.options.ProbeJoinAddress(address); !hasAnswered && !h.isRetiredAddress(address) {
 			silentAddresses = append(silentAddresses, address)
 		} else if member != nil {
 			nodes = append(nodes, ids.NodeID(member.Id))
@@ -37,7 +37,7 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(id ids.NodeID) bool {
-		return id == 0 || id == h.shared.NodeID || h.directory.IsNodeRemoved(id)
+		return id == 0 || id == h.shared.NodeID || h.directory.IsNodeRemoved(id) || h.fence.Load().ExcludesNode(id)
 	}), silentAddresses
 }
 

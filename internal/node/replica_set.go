@@ -103,6 +103,9 @@ func (s *replicaSet) startLocked(options replica.Options) {
 
 func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
 	shard, to := ids.ShardID(message.ShardId), ids.ReplicaID(message.ToReplicaId)
+	if message.Raft != nil && s.node.fence.Load().ExcludesReplica(shard, to) {
+		return
+	}
 	if replicagc.ConfirmsRemoval(message.RecoveryReply, to) {
 		s.confirmedRemovals.Store(shard, to)
 	}

@@ -145,13 +145,7 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	previous, recorded := s.shared.Catalog.Get(shard), s.shared.Catalog.Shards()
 	onDurable := func() {
 		s.shared.Runtime.HitFailpoint("snapshot.install.after")
-		if previous.GetState() == statepb.Catalog_STATE_DAMAGED {
-			s.RemoveDirectory(s.shared.Layout.Store(previous.Directory))
-		}
-		s.mu.Lock()
-		delete(s.changing, shard)
-		s.startLocked(replica.Options{Store: installation.Store, State: state})
-		s.mu.Unlock()
+		s.startCreatedReplica(previous, replica.Options{Store: installation.Store, State: state})
 		done()
 	}
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(onDurable) }, func(batch *catalog.Batch) {

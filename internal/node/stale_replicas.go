@@ -1,10 +1,15 @@
 package node
 
 import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/recovery"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -39,6 +44,7 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 	s.damagedCount.Store(damagedCount)
 	for _, removal := range collector.Collect(candidates, s.shared.Runtime.Elapsed()) {
 		switch r := running[removal.Index]; {
+		case s.isNeededForRecovery(candidates[removal.Index].Record):
 		case r == nil:
 			s.removeCorruptReplica(candidates[removal.Index].Record.Shard.ShardID(), removal.State)
 		case removal.State == statepb.Catalog_STATE_RETIRED:
@@ -47,4 +53,20 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 			s.destroy(r, removal.State)
 		}
 	}
+}
+
+// isNeededForRecovery reports whether record's replica may become the last copy of a successor's
+// rows: one that lists it has no live majority, or one that a recovery created has only one voter yet.
+func (s *replicaSet) isNeededForRecovery(record *statepb.Catalog) bool {
+	isUp := func(member *pb.Replica) bool { return !s.shared.Peers.IsDown(member.NodeID()) }
+	return slices.ContainsFunc(s.node.routes.List(record.Shard.Range()), func(route *pb.Route) bool {
+		switch successor := route.Shard; {
+		case !isAncestor(record.Shard, successor) || s.shared.Catalog.Get(successor.ShardID()) != nil:
+			return false
+		case successor.FindReplica(ids.ReplicaID(record.ReplicaId)).NodeID() == s.shared.NodeID:
+			return !raftgroup.HasQuorum(successor, isUp)
+		default:
+			return s.isFenced(record) && recovery.IsSoleVoter(successor, successor.Replicas[0].ReplicaID())
+		}
+	})
 }

@@ -125,6 +125,7 @@ func (n *Node) Start() (err error) {
 			MaxClusterVersion: uint32(options.MaxClusterVersion), RestoresConflictValues: true,
 		},
 		ClusterID: identity.ClusterId, State: identity.DirectoryState, Config: options.DirectoryConfig,
+		OnNodeRetired: n.recordRetirement,
 	})
 	if err != nil {
 		return err

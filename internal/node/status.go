@@ -109,7 +109,7 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 		} else if !isTombstone(record) && !record.IsFrozen() && !record.IsPending() {
 			reason = n.replicas.describeStoppedReplica(record)
 		}
-		if reason = n.replicas.appendSpaceRefusal(reason, record); reason != "" {
+		if reason = n.replicas.appendSpaceRefusal(reason, record); reason != "" && !n.replicas.isFenced(record) {
 			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: n.diskCheck.correctAdvice(reason)})
 		}
 	}

@@ -30,10 +30,14 @@ func (n *Node) OpenWatch(request *pb.WatchRequest) (*watch.Watcher, error) {
 }
 
 func (n *Node) sendWatchQuery(to ids.NodeID, query *peerpb.WatchQuery) bool {
-	if to != n.shared.NodeID {
+	switch {
+	case to == n.shared.NodeID:
+		n.answerWatchQuery(to, query)
+	case n.fence.Load().ExcludesNode(to):
+		n.watches.ReceiveReply(&peerpb.WatchReply{Id: query.Id, Status: peerpb.WatchReply_STATUS_ABSENT})
+	default:
 		return !n.shared.Peers.IsDown(to) && n.sendWithPing(to, &peerpb.Message{WatchQuery: query})
 	}
-	n.answerWatchQuery(to, query)
 	return true
 }
 
@@ -65,6 +69,8 @@ func (n *Node) offerWatchQuery(shard ids.ShardID, query *peerpb.WatchQuery, done
 	r, after := n.replicas.get(shard), ids.Index(query.AfterIndex)
 	switch record := n.shared.Catalog.Get(shard); {
 	case record == nil || shard == ids.SystemShard || !record.Shard.Range().Contains(query.Key):
+	case n.replicas.isFenced(record): // The shard that replaces it does not continue its log.
+		return peerpb.WatchReply_STATUS_TRUNCATED
 	case r != nil:
 		hasChanges, isTruncated := r.HasChangesAfter(after)
 		if hasChanges || query.IsStart() {

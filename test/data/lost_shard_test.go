@@ -27,7 +27,7 @@ import (
 func runLostShardProcedure(t *testing.T, variables ...string) string {
 	manual, err := os.ReadFile("../../docs/recovery.md")
 	require.NoError(t, err)
-	match := regexp.MustCompile("(?s)## Two replicas of a shard are lost.*?```sh(.*?)```").FindSubmatch(manual)
+	match := regexp.MustCompile("(?s)## No replica of a shard survives.*?```sh(.*?)```").FindSubmatch(manual)
 	require.NotNil(t, match)
 	shell := exec.CommandContext(harness.NewContext(t), "sh", "-euc", `splitkv() { "$BINARY" "$@"; }`+string(match[1]))
 	shell.Dir, shell.Env = t.TempDir(), slices.Concat(os.Environ(), variables, []string{"BINARY=" + harness.GetBinary(t)})

@@ -61,7 +61,9 @@ func (c *Cluster) Check() Report {
 	c.TxnHistory.checkOperations(final)
 	c.checkBackups(final)
 	c.History.checkLinearizability(final)
-	c.monitor.checkOwners(summary, final)
+	if !c.hasRecoveredShards { // The entries of a shard's only voter cross no network.
+		c.monitor.checkOwners(summary, final)
+	}
 	var err error
 	report.RangeDeleteCount, err = c.rangeHistory.Check()
 	c.requireNoError(err, "check range deletes")

@@ -111,6 +111,8 @@ func (m *Machine) openNode() *incarnation {
 	if i.node, err = node.Open(options); errors.Is(err, raftlog.ErrCorrupt) && m.isLogCorrupt {
 		m.WipeDisk() // as the error tells the operator to
 		c.After(restartDelay, m.Start)
+	} else if errors.Is(err, node.ErrRetired) {
+		m.replaceRetiredDisk()
 	} else if err != nil {
 		i.fail(err)
 	}

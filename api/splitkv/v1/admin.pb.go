@@ -2601,7 +2601,7 @@ var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
+	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1dapi/splitkv/v1/recovery.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -2798,7 +2798,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file2\xa3\x0f\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xf9\x0f\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2824,7 +2824,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x0eTransferLeader\x12!.splitkv.v1.TransferLeaderRequest\x1a\x17.splitkv.v1.ShardStatus\x12N\n" +
 	"\vVerifyShard\x12\x1e.splitkv.v1.VerifyShardRequest\x1a\x1f.splitkv.v1.VerifyShardResponse\x12B\n" +
 	"\aScatter\x12\x1a.splitkv.v1.ScatterRequest\x1a\x1b.splitkv.v1.ScatterResponse\x12N\n" +
-	"\vConfirmDisk\x12\x1e.splitkv.v1.ConfirmDiskRequest\x1a\x1f.splitkv.v1.ConfirmDiskResponse\x12J\n" +
+	"\vConfirmDisk\x12\x1e.splitkv.v1.ConfirmDiskRequest\x1a\x1f.splitkv.v1.ConfirmDiskResponse\x12T\n" +
+	"\rRecoverShards\x12 .splitkv.v1.RecoverShardsRequest\x1a!.splitkv.v1.RecoverShardsResponse\x12J\n" +
 	"\tReadShard\x12\x1c.splitkv.v1.ReadShardRequest\x1a\x1d.splitkv.v1.ReadShardResponse0\x01\x12M\n" +
 	"\n" +
 	"WritePiece\x12\x1d.splitkv.v1.WritePieceRequest\x1a\x1e.splitkv.v1.WritePieceResponse0\x01\x12P\n" +
@@ -2903,15 +2904,17 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*SetArchiveRequest)(nil),      // 51: splitkv.v1.SetArchiveRequest
 	(*SplitShardRequest)(nil),      // 52: splitkv.v1.SplitShardRequest
 	(*SetCopyRateRequest)(nil),     // 53: splitkv.v1.SetCopyRateRequest
-	(*VerifyPieceRequest)(nil),     // 54: splitkv.v1.VerifyPieceRequest
-	(*LoadSectionRequest)(nil),     // 55: splitkv.v1.LoadSectionRequest
-	(*ProbeTargetRequest)(nil),     // 56: splitkv.v1.ProbeTargetRequest
-	(*SetArchiveResponse)(nil),     // 57: splitkv.v1.SetArchiveResponse
-	(*SplitShardResponse)(nil),     // 58: splitkv.v1.SplitShardResponse
-	(*WritePieceResponse)(nil),     // 59: splitkv.v1.WritePieceResponse
-	(*VerifyPieceResponse)(nil),    // 60: splitkv.v1.VerifyPieceResponse
-	(*LoadSectionResponse)(nil),    // 61: splitkv.v1.LoadSectionResponse
-	(*ProbeTargetResponse)(nil),    // 62: splitkv.v1.ProbeTargetResponse
+	(*RecoverShardsRequest)(nil),   // 54: splitkv.v1.RecoverShardsRequest
+	(*VerifyPieceRequest)(nil),     // 55: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),     // 56: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),     // 57: splitkv.v1.ProbeTargetRequest
+	(*SetArchiveResponse)(nil),     // 58: splitkv.v1.SetArchiveResponse
+	(*SplitShardResponse)(nil),     // 59: splitkv.v1.SplitShardResponse
+	(*RecoverShardsResponse)(nil),  // 60: splitkv.v1.RecoverShardsResponse
+	(*WritePieceResponse)(nil),     // 61: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),    // 62: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),    // 63: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),    // 64: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -2962,40 +2965,42 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	27, // 45: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
 	29, // 46: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
 	31, // 47: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	37, // 48: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	39, // 49: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	54, // 50: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
-	55, // 51: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
-	56, // 52: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	33, // 53: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	35, // 54: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 55: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 56: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 57: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	12, // 58: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	14, // 59: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	57, // 60: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
-	16, // 61: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	58, // 62: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	18, // 63: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	20, // 64: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	24, // 65: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	18, // 66: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	18, // 67: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	41, // 68: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	41, // 69: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	28, // 70: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	30, // 71: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	32, // 72: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	38, // 73: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	59, // 74: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	60, // 75: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
-	61, // 76: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
-	62, // 77: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	34, // 78: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	36, // 79: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	55, // [55:80] is the sub-list for method output_type
-	30, // [30:55] is the sub-list for method input_type
+	54, // 48: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
+	37, // 49: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	39, // 50: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	55, // 51: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	56, // 52: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	57, // 53: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	33, // 54: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	35, // 55: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 56: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 57: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 58: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	12, // 59: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	14, // 60: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	58, // 61: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
+	16, // 62: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	59, // 63: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	18, // 64: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	20, // 65: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	24, // 66: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	18, // 67: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	18, // 68: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	41, // 69: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	41, // 70: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	28, // 71: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	30, // 72: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	32, // 73: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	60, // 74: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
+	38, // 75: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	61, // 76: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	62, // 77: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	63, // 78: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	64, // 79: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	34, // 80: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	36, // 81: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	56, // [56:82] is the sub-list for method output_type
+	30, // [30:56] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -3009,6 +3014,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 	file_api_splitkv_v1_backup_proto_init()
 	file_api_splitkv_v1_kv_proto_init()
 	file_api_splitkv_v1_restore_proto_init()
+	file_api_splitkv_v1_recovery_proto_init()
 	file_api_splitkv_v1_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -37,6 +37,7 @@ const (
 	Admin_VerifyShard_FullMethodName    = "/splitkv.v1.Admin/VerifyShard"
 	Admin_Scatter_FullMethodName        = "/splitkv.v1.Admin/Scatter"
 	Admin_ConfirmDisk_FullMethodName    = "/splitkv.v1.Admin/ConfirmDisk"
+	Admin_RecoverShards_FullMethodName  = "/splitkv.v1.Admin/RecoverShards"
 	Admin_ReadShard_FullMethodName      = "/splitkv.v1.Admin/ReadShard"
 	Admin_WritePiece_FullMethodName     = "/splitkv.v1.Admin/WritePiece"
 	Admin_VerifyPiece_FullMethodName    = "/splitkv.v1.Admin/VerifyPiece"
@@ -78,6 +79,9 @@ type AdminClient interface {
 	// ConfirmDisk lets the receiving node's recovering replicas vote without
 	// hearing from every other voter. It can lose writes if the disk is old.
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
+	// RecoverShards replaces shards that have permanently lost their majority, and retires
+	// the lost nodes. It can lose acknowledged writes. After a failure, it may be repeated.
+	RecoverShards(ctx context.Context, in *RecoverShardsRequest, opts ...grpc.CallOption) (*RecoverShardsResponse, error)
 	// ReadShard streams one snapshot of the shard that owns start, from start
 	// on. The receiving node must lead that shard, or hold its capture.
 	ReadShard(ctx context.Context, in *ReadShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadShardResponse], error)
@@ -283,6 +287,16 @@ func (c *adminClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, o
 	return out, nil
 }
 
+func (c *adminClient) RecoverShards(ctx context.Context, in *RecoverShardsRequest, opts ...grpc.CallOption) (*RecoverShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverShardsResponse)
+	err := c.cc.Invoke(ctx, Admin_RecoverShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ReadShard(ctx context.Context, in *ReadShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_ReadShard_FullMethodName, cOpts...)
@@ -412,6 +426,9 @@ type AdminServer interface {
 	// ConfirmDisk lets the receiving node's recovering replicas vote without
 	// hearing from every other voter. It can lose writes if the disk is old.
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
+	// RecoverShards replaces shards that have permanently lost their majority, and retires
+	// the lost nodes. It can lose acknowledged writes. After a failure, it may be repeated.
+	RecoverShards(context.Context, *RecoverShardsRequest) (*RecoverShardsResponse, error)
 	// ReadShard streams one snapshot of the shard that owns start, from start
 	// on. The receiving node must lead that shard, or hold its capture.
 	ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error
@@ -490,6 +507,9 @@ func (UnimplementedAdminServer) Scatter(context.Context, *ScatterRequest) (*Scat
 }
 func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
+}
+func (UnimplementedAdminServer) RecoverShards(context.Context, *RecoverShardsRequest) (*RecoverShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverShards not implemented")
 }
 func (UnimplementedAdminServer) ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadShard not implemented")
@@ -857,6 +877,24 @@ func _Admin_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RecoverShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecoverShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecoverShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecoverShards(ctx, req.(*RecoverShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ReadShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadShardRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1040,6 +1078,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmDisk",
 			Handler:    _Admin_ConfirmDisk_Handler,
+		},
+		{
+			MethodName: "RecoverShards",
+			Handler:    _Admin_RecoverShards_Handler,
 		},
 		{
 			MethodName: "LoadSection",

@@ -54,6 +54,9 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 		switch {
 		case entry.Node != nil:
 			c.addresses.register(entry)
+			if entry.IsRetired && c.options.OnNodeRetired != nil {
+				c.options.OnNodeRetired(ids.NodeID(entry.Node.Id))
+			}
 			if entry.Node.Id == c.options.Self.Id && entry.Node.State == pb.Node_STATE_REMOVED {
 				c.options.Logger.Error("this node was removed from the cluster and will get no replicas; "+
 					"stop it, or empty its data directory to join under a new ID", "node", entry.Node.Id)

@@ -84,6 +84,8 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		return l.allocateSplit(request.AllocateSplit, now)
 	case *directorypb.Call_SetNodeState:
 		return l.setNodeState(ids.NodeID(request.SetNodeState.GetNodeId()), request.SetNodeState.GetState(), now)
+	case *directorypb.Call_RetireNodes:
+		return l.retireNodes(request.RetireNodes)
 	case *directorypb.Call_SetAutomation:
 		settings := l.settings.CloneVT()
 		settings.AutomationFrozen = request.SetAutomation.GetFrozen()

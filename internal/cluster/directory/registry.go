@@ -30,6 +30,7 @@ type member struct {
 	joinToken uint64
 	// isPublishedDead is Entry.IsDead of the node's last record.
 	isPublishedDead bool
+	isRetired       bool
 
 	// hasReported is false until the first report to this leader.
 	hasReported bool
@@ -60,7 +61,7 @@ func (r *registry) load(entry *directorypb.Entry, now time.Duration) {
 		r.members = append(r.members, &member{startTime: now, reportTime: now})
 	}
 	m := r.members[entry.Node.Id-1]
-	m.Node, m.joinToken, m.isPublishedDead = entry.Node, entry.JoinToken, entry.IsDead
+	m.Node, m.joinToken, m.isPublishedDead, m.isRetired = entry.Node, entry.JoinToken, entry.IsDead, entry.IsRetired
 }
 
 // find returns nil if id was never assigned.
@@ -79,7 +80,7 @@ func (r *registry) setNode(m *member, node *pb.Node) {
 }
 
 func (r *registry) publishMember(m *member) {
-	r.store.publish(&directorypb.Entry{Node: m.Node, JoinToken: m.joinToken, IsDead: m.isPublishedDead})
+	r.store.publish(&directorypb.Entry{Node: m.Node, JoinToken: m.joinToken, IsDead: m.isPublishedDead, IsRetired: m.isRetired})
 }
 
 // publishHealth marks the nodes that have died, and unmarks those that are live again.

@@ -110,6 +110,8 @@ type Options struct {
 	// State is from Host.SaveState, EncodeInitialState or Join.
 	State  []byte
 	Config Config
+	// OnNodeRetired, if set, gets each node that the registry marks as retired. It must not block.
+	OnNodeRetired func(ids.NodeID)
 }
 
 // Service is one node's part of the directory. Its methods are safe for

@@ -58,6 +58,10 @@ func describeRequest(request any) string {
 		return map[bool]string{true: "freeze automation", false: "unfreeze automation"}[request.Frozen]
 	case *pb.SetArchiveRequest:
 		return map[bool]string{true: "start or change the archive", false: "stop the archive"}[request.Archive.IsRunning()]
+	case *pb.RecoverShardsRequest:
+		if !request.DryRun {
+			return "recover lost shards"
+		}
 	case *pb.ConfirmDiskRequest:
 		return "confirm the disk of the node at"
 	}

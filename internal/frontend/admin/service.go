@@ -9,6 +9,7 @@ package admin
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"sync/atomic"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/buildinfo"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/cputime"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -32,6 +34,7 @@ type Options struct {
 	// Self holds the node's address and labels.
 	Self        *pb.Node
 	HTTPAddress string
+	Logger      *slog.Logger
 	// Dial returns a gRPC channel to another node.
 	Dial func(address string) (*grpc.ClientConn, error)
 	// InitCluster serves the method of that name.
@@ -41,6 +44,7 @@ type Options struct {
 // Service implements pb.AdminServer. Before Start it serves only InitCluster and GetNode.
 type Service struct {
 	pb.UnimplementedAdminServer
+	recoverypb.UnimplementedRecoveryServer
 	options Options
 	node    atomic.Pointer[node.Node]
 	splits  splitCache

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
@@ -66,6 +67,7 @@ var accessTable = map[string]access{
 	pb.Admin_TransferLeader_FullMethodName: operateAccess,
 	pb.Admin_VerifyShard_FullMethodName:    operateAccess,
 	pb.Admin_Scatter_FullMethodName:        operateAccess,
+	pb.Admin_RecoverShards_FullMethodName:  operateAccess,
 	pb.Admin_ConfirmDisk_FullMethodName:    operateAccess,
 	pb.Admin_CaptureCluster_FullMethodName: operateAccess,
 	pb.Admin_RetainCapture_FullMethodName:  operateAccess,
@@ -74,6 +76,8 @@ var accessTable = map[string]access{
 	pb.Admin_VerifyPiece_FullMethodName:    operateAccess,
 	pb.Admin_LoadSection_FullMethodName:    operateAccess,
 	pb.Admin_ReadShard_FullMethodName:      operateAccess,
+
+	recoverypb.Recovery_RunStep_FullMethodName: {role: security.RoleNode},
 
 	// Nodes poll Describe and Join while they wait for a cluster.
 	formationpb.Formation_Describe_FullMethodName:  {role: security.RoleNode},

@@ -53,10 +53,7 @@ func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []R
 			continue
 		}
 		shard, delay := r.Record.Shard.ShardID(), removalDelay
-		// A damaged parent can neither reach the cutover nor help another member to.
-		// A replica that no child lists has no child to build.
-		if state == statepb.Catalog_STATE_RETIRED && r.Applied != nil &&
-			!IsAbsentFromSuccessors(c.Routes, r.Record.Shard, ids.ReplicaID(r.Record.ReplicaId), c.Self) {
+		if state == statepb.Catalog_STATE_RETIRED && c.maySpareSnapshot(r, replicas) {
 			delay += c.RetireTimeout
 		}
 		since, wasStale := c.staleSince[shard]
@@ -69,6 +66,25 @@ func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []R
 	}
 	c.staleSince = staleSince
 	return removals
+}
+
+// maySpareSnapshot reports whether parent may yet build a child that is not among the node's replicas,
+// or lead another member to its cutover. One that is damaged, or that no child lists, does neither.
+func (c *Collector) maySpareSnapshot(parent Replica, replicas []Replica) bool {
+	shard := parent.Record.Shard
+	if parent.Applied == nil || IsAbsentFromSuccessors(c.Routes, shard, ids.ReplicaID(parent.Record.ReplicaId), c.Self) {
+		return false
+	}
+	for _, route := range c.Routes.List(shard.Range()) {
+		isRunning := slices.ContainsFunc(replicas, func(r Replica) bool { return r.Applied.GetId() == route.Shard.Id })
+		for _, member := range route.Shard.Replicas {
+			if member.ReplicaId == parent.Record.ReplicaId && !isRunning ||
+				member.NodeID() != c.Self && shard.FindReplica(member.ReplicaID()).NodeID() == member.NodeID() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // FindUnconfirmedRemoval returns the descriptor that has removed r, while its members may still need r.

@@ -133,7 +133,7 @@ func (f *feed) endSearchPass(oldest position) {
 	delay, isLost := f.first.search.endPass(f.hub.Runtime.Elapsed())
 	if isLost {
 		f.first.watcher.fail(status.Errorf(codes.OutOfRange,
-			"the cursor is too old: the changes of %v since it are no longer kept; start a new watch", oldest.Range))
+			"the cursor is too old: the changes of %v since it are no longer kept, or their shard was lost; start a new watch", oldest.Range))
 	}
 	f.rotateFirst()
 	f.hub.postAfter(delay, f.sendQuery)

@@ -46,6 +46,7 @@ func (m *Message) CloneVT() *Message {
 	r.DescriptorQuery = m.DescriptorQuery.CloneVT()
 	r.DescriptorReply = m.DescriptorReply.CloneVT()
 	r.Capture = m.Capture.CloneVT()
+	r.IsReceiverRetired = m.IsReceiverRetired
 	r.Forward = m.Forward.CloneVT()
 	r.ForwardReply = m.ForwardReply.CloneVT()
 	r.WatchQuery = m.WatchQuery.CloneVT()
@@ -1170,6 +1171,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.WatchReply.EqualVT(that.WatchReply) {
+		return false
+	}
+	if this.IsReceiverRetired != that.IsReceiverRetired {
 		return false
 	}
 	if this.HybridTimeMicros != that.HybridTimeMicros {
@@ -2753,6 +2757,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x81
+	}
+	if m.IsReceiverRetired {
+		i--
+		if m.IsReceiverRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WatchReply != nil {
 		size, err := m.WatchReply.MarshalToSizedBufferVT(dAtA[:i])
@@ -5991,6 +6007,9 @@ func (m *Message) SizeVT() (n int) {
 		l = m.WatchReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsReceiverRetired {
+		n += 3
+	}
 	if m.HybridTimeMicros != 0 {
 		n += 10
 	}
@@ -7829,6 +7848,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceiverRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceiverRetired = bool(v != 0)
 		case 160:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
@@ -15208,6 +15247,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceiverRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceiverRetired = bool(v != 0)
 		case 160:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)

@@ -1262,6 +1262,8 @@ type Identity struct {
 	HighestDiskEpoch uint64 `protobuf:"fixed64,7,opt,name=highest_disk_epoch,json=highestDiskEpoch,proto3" json:"highest_disk_epoch,omitempty"`
 	// Earlier releases preserve it as an unknown field.
 	PeerPositions []*PeerPosition `protobuf:"bytes,8,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`
+	// Earlier releases preserve it as an unknown field.
+	RecoveryFence *RecoveryFence `protobuf:"bytes,150,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1361,76 @@ func (x *Identity) GetPeerPositions() []*PeerPosition {
 	return nil
 }
 
+func (x *Identity) GetRecoveryFence() *RecoveryFence {
+	if x != nil {
+		return x.RecoveryFence
+	}
+	return nil
+}
+
+// RecoveryFence holds what the recoveries of lost shards have excluded from the cluster. It only grows.
+type RecoveryFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbers the attempts to recover shards. Only the latest may create one.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Both lists ascend by ID.
+	RetiredNodeIds []uint64               `protobuf:"varint,2,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
+	Shards         []*RecoveryFence_Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecoveryFence) Reset() {
+	*x = RecoveryFence{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryFence) ProtoMessage() {}
+
+func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
+func (*RecoveryFence) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecoveryFence) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecoveryFence) GetRetiredNodeIds() []uint64 {
+	if x != nil {
+		return x.RetiredNodeIds
+	}
+	return nil
+}
+
+func (x *RecoveryFence) GetShards() []*RecoveryFence_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // PeerPosition holds the highest log position that a node has announced, with the other fields of that peer.v1.Message.
 type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1374,7 +1446,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1458,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1471,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerPosition) GetNodeId() uint64 {
@@ -1456,7 +1528,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1540,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1553,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -1503,6 +1575,59 @@ func (x *PeerEpoch) GetIsMonotonic() bool {
 		return x.IsMonotonic
 	}
 	return false
+}
+
+type RecoveryFence_Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The replicas with lower IDs take no part in Raft.
+	NextReplicaId uint64 `protobuf:"varint,2,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryFence_Shard) Reset() {
+	*x = RecoveryFence_Shard{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryFence_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryFence_Shard) ProtoMessage() {}
+
+func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryFence_Shard.ProtoReflect.Descriptor instead.
+func (*RecoveryFence_Shard) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *RecoveryFence_Shard) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecoveryFence_Shard) GetNextReplicaId() uint64 {
+	if x != nil {
+		return x.NextReplicaId
+	}
+	return 0
 }
 
 var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
@@ -1622,7 +1747,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
 	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
-	"\vDAMAGE_ROWS\x10\x03\"\x87\x03\n" +
+	"\vDAMAGE_ROWS\x10\x03\"\xd0\x03\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fdisk_version\x18\x1a \x01(\rR\vdiskVersion\x12\x1d\n" +
@@ -1635,7 +1760,15 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vpeer_epochs\x18\x06 \x03(\v2\x1b.splitkv.state.v1.PeerEpochR\n" +
 	"peerEpochs\x12,\n" +
 	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\x12E\n" +
-	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\"\xbf\x01\n" +
+	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\x12G\n" +
+	"\x0erecovery_fence\x18\x96\x01 \x01(\v2\x1f.splitkv.state.v1.RecoveryFenceR\rrecoveryFence\"\xcf\x01\n" +
+	"\rRecoveryFence\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
+	"\x10retired_node_ids\x18\x02 \x03(\x04R\x0eretiredNodeIds\x12=\n" +
+	"\x06shards\x18\x03 \x03(\v2%.splitkv.state.v1.RecoveryFence.ShardR\x06shards\x1a?\n" +
+	"\x05Shard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x0fnext_replica_id\x18\x02 \x01(\x04R\rnextReplicaId\"\xbf\x01\n" +
 	"\fPeerPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1663,7 +1796,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(TxnLock_Mode)(0),             // 0: splitkv.state.v1.TxnLock.Mode
 	(Catalog_State)(0),            // 1: splitkv.state.v1.Catalog.State
@@ -1680,54 +1813,58 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*SplitAbort)(nil),            // 12: splitkv.state.v1.SplitAbort
 	(*Catalog)(nil),               // 13: splitkv.state.v1.Catalog
 	(*Identity)(nil),              // 14: splitkv.state.v1.Identity
-	(*PeerPosition)(nil),          // 15: splitkv.state.v1.PeerPosition
-	(*PeerEpoch)(nil),             // 16: splitkv.state.v1.PeerEpoch
-	(*v1.Shard)(nil),              // 17: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 18: splitkv.v1.Split
-	(*WatchLease)(nil),            // 19: splitkv.state.v1.WatchLease
-	(*v1.ArchivePosition)(nil),    // 20: splitkv.v1.ArchivePosition
-	(*v1.RestoreFence)(nil),       // 21: splitkv.v1.RestoreFence
-	(*v1.TxnLink)(nil),            // 22: splitkv.v1.TxnLink
-	(*v1.TxnAttempt)(nil),         // 23: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 24: splitkv.v1.TxnParticipant
-	(*v1.SetCopyRateRequest)(nil), // 25: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 26: splitkv.state.v1.RetainedLog
+	(*RecoveryFence)(nil),         // 15: splitkv.state.v1.RecoveryFence
+	(*PeerPosition)(nil),          // 16: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 17: splitkv.state.v1.PeerEpoch
+	(*RecoveryFence_Shard)(nil),   // 18: splitkv.state.v1.RecoveryFence.Shard
+	(*v1.Shard)(nil),              // 19: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 20: splitkv.v1.Split
+	(*WatchLease)(nil),            // 21: splitkv.state.v1.WatchLease
+	(*v1.ArchivePosition)(nil),    // 22: splitkv.v1.ArchivePosition
+	(*v1.RestoreFence)(nil),       // 23: splitkv.v1.RestoreFence
+	(*v1.TxnLink)(nil),            // 24: splitkv.v1.TxnLink
+	(*v1.TxnAttempt)(nil),         // 25: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 26: splitkv.v1.TxnParticipant
+	(*v1.SetCopyRateRequest)(nil), // 27: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 28: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	17, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	18, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	19, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	20, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
+	19, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	20, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	21, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	22, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
 	5,  // 4: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
 	7,  // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
 	6,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
 	9,  // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
 	6,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	21, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
-	22, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
-	23, // 11: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	23, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
+	24, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
+	25, // 11: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
 	8,  // 12: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
 	0,  // 13: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	23, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	24, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	18, // 16: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	25, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	26, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	20, // 16: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
 	11, // 17: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
 	12, // 18: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	17, // 19: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	25, // 20: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	19, // 21: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	20, // 22: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	19, // 19: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	27, // 20: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	21, // 21: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	22, // 22: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
 	1,  // 23: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	17, // 24: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	19, // 24: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
 	2,  // 25: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	26, // 26: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
-	16, // 27: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	15, // 28: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 26: splitkv.state.v1.Catalog.retained_log:type_name -> splitkv.state.v1.RetainedLog
+	17, // 27: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	16, // 28: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	15, // 29: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	18, // 30: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -1753,7 +1890,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -248,6 +248,8 @@ func (e *Evaluator) refuseWriteID(write *Write, acknowledged bool, response *pb.
 			Reason:  pb.Failure_REASON_INVALID,
 			Message: fmt.Sprintf("write deadline is more than %v ahead of cluster time", pb.MaxWriteDeadline),
 		}
+	case e.mayRepeatLostCommit(write):
+		response.Failure = lostCommit
 	case !e.hasRetryRoom(write):
 		response.Failure = retryTableFull
 	default:

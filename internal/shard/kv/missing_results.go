@@ -9,7 +9,7 @@ import (
 )
 
 // missingResultsClient is a reserved client ID. Until the deadline of its session, an idempotency key
-// without a result may have been used before a restore. The retry table holds that time because
+// without a result may have been used before a restore or a recovery. The retry table holds that time because
 // every child of a split inherits it, and every replica stores it.
 var missingResultsClient = clientID{0x6d697373696e672d, 0x726573756c747321}
 
@@ -30,6 +30,11 @@ func (t *RetryTable) EncodeMissingResults() []byte {
 	return table.NewEncoder()()
 }
 
+// MarkResultsMissing records that the shard may have lost the results of any write before now.
+func (t *RetryTable) MarkResultsMissing(now ids.Timestamp) {
+	t.add(missingResultsClient, 0, storedResult{deadline: now.Add(pb.IdempotencyWindow)})
+}
+
 // recordMissingResults applies the missing_results_ms of a session's probe.
 func (e *Evaluator) recordMissingResults(write *Write) {
 	if duration := time.Duration(write.request.Load.Session.MissingResultsMs) * time.Millisecond; duration > 0 {
@@ -48,7 +53,19 @@ func (e *Evaluator) checkNewIdempotencyKey() *pb.Failure {
 	delay := e.missingResultsExpiry.Sub(e.entry.LogTime).Truncate(time.Second) + time.Second
 	return &pb.Failure{
 		Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(delay.Milliseconds()),
-		Message: fmt.Sprintf("the cluster was restored from a backup that lacks its idempotency keys, so this one may have been used; "+
+		Message: fmt.Sprintf("the shard was recovered, or restored from a backup that lacks its idempotency keys, so this one may have been used; "+
 			"idempotency keys are accepted again in %v", delay),
 	}
+}
+
+var lostCommit = &pb.Failure{
+	Reason:  pb.Failure_REASON_RESULTS_MISSING,
+	Message: "the shard was recovered, and may have lost the commit of an earlier attempt of this transaction",
+}
+
+// mayRepeatLostCommit reports whether an earlier attempt of write may have committed before MarkResultsMissing.
+// Any other write loses its effects together with its result, but a transaction keeps those in other shards.
+func (e *Evaluator) mayRepeatLostCommit(write *Write) bool {
+	return write.phase != nil && write.id.isInDoubt &&
+		write.id.deadline <= e.missingResultsExpiry.Add(pb.MaxWriteDeadline+deadlineSlack-pb.IdempotencyWindow)
 }

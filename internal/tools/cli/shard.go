@@ -19,7 +19,7 @@ import (
 )
 
 func newShardCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "shard", Short: "List, split, move and verify shards"}
+	command := &cobra.Command{Use: "shard", Short: "List, split, move, verify and recover shards"}
 	command.AddCommand(
 		newShardListCommand(options),
 		newShardSplitCommand(options),
@@ -27,6 +27,7 @@ func newShardCommand(options *globalOptions) *cobra.Command {
 		newShardMoveCommand(options),
 		newTransferLeaderCommand(options),
 		newShardVerifyCommand(options),
+		newShardRecoverCommand(options),
 	)
 	return command
 }

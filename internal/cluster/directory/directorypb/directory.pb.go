@@ -144,7 +144,9 @@ type Entry struct {
 	Route     *v1.Route `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
 	Settings  *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	// With node: placement treats it as dead, so it is no report relay.
-	IsDead        bool `protobuf:"varint,6,opt,name=is_dead,json=isDead,proto3" json:"is_dead,omitempty"`
+	IsDead bool `protobuf:"varint,6,opt,name=is_dead,json=isDead,proto3" json:"is_dead,omitempty"`
+	// With a removed node: a recovery of lost shards has retired it, so no node accepts its messages.
+	IsRetired     bool `protobuf:"varint,150,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Entry) GetSettings() *Settings {
 func (x *Entry) GetIsDead() bool {
 	if x != nil {
 		return x.IsDead
+	}
+	return false
+}
+
+func (x *Entry) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
 	}
 	return false
 }
@@ -1173,6 +1182,7 @@ type Call struct {
 	//	*Call_ListEvents
 	//	*Call_ReadShardReports
 	//	*Call_Command
+	//	*Call_RetireNodes
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1348,6 +1358,15 @@ func (x *Call) GetCommand() *peerpb.Command {
 	return nil
 }
 
+func (x *Call) GetRetireNodes() *RetireNodes {
+	if x != nil {
+		if x, ok := x.Request.(*Call_RetireNodes); ok {
+			return x.RetireNodes
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1408,6 +1427,10 @@ type Call_Command struct {
 	Command *peerpb.Command `protobuf:"bytes,12,opt,name=command,proto3,oneof"`
 }
 
+type Call_RetireNodes struct {
+	RetireNodes *RetireNodes `protobuf:"bytes,150,opt,name=retire_nodes,json=retireNodes,proto3,oneof"`
+}
+
 func (*Call_Join) isCall_Request() {}
 
 func (*Call_AllocateSplit) isCall_Request() {}
@@ -1436,6 +1459,132 @@ func (*Call_ReadShardReports) isCall_Request() {}
 
 func (*Call_Command) isCall_Request() {}
 
+func (*Call_RetireNodes) isCall_Request() {}
+
+// RetireNodes also allocates consecutive IDs for the shards that replace lost_shard_ids.
+type RetireNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	LostShardIds  []uint64               `protobuf:"varint,2,rep,packed,name=lost_shard_ids,json=lostShardIds,proto3" json:"lost_shard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireNodes) Reset() {
+	*x = RetireNodes{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireNodes) ProtoMessage() {}
+
+func (x *RetireNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireNodes.ProtoReflect.Descriptor instead.
+func (*RetireNodes) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RetireNodes) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *RetireNodes) GetLostShardIds() []uint64 {
+	if x != nil {
+		return x.LostShardIds
+	}
+	return nil
+}
+
+// LocalView is what one node knows of the directory without its leader.
+type LocalView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Page  *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	// As in State.
+	Addresses []*v1.Node `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The descriptors of the node's routes that its feed lacks.
+	Shards        []*v1.Shard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalView) Reset() {
+	*x = LocalView{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalView) ProtoMessage() {}
+
+func (x *LocalView) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalView.ProtoReflect.Descriptor instead.
+func (*LocalView) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LocalView) GetNode() *v1.Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *LocalView) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *LocalView) GetAddresses() []*v1.Node {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *LocalView) GetShards() []*v1.Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type ReadShardReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardIds      []uint64               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
@@ -1446,7 +1595,7 @@ type ReadShardReports struct {
 
 func (x *ReadShardReports) Reset() {
 	*x = ReadShardReports{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1607,7 @@ func (x *ReadShardReports) String() string {
 func (*ReadShardReports) ProtoMessage() {}
 
 func (x *ReadShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1620,7 @@ func (x *ReadShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardReports.ProtoReflect.Descriptor instead.
 func (*ReadShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadShardReports) GetShardIds() []uint64 {
@@ -1500,7 +1649,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1661,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1674,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Join) GetNode() *v1.Node {
@@ -1563,7 +1712,7 @@ type AllocateSplit struct {
 
 func (x *AllocateSplit) Reset() {
 	*x = AllocateSplit{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1724,7 @@ func (x *AllocateSplit) String() string {
 func (*AllocateSplit) ProtoMessage() {}
 
 func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1737,7 @@ func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateSplit.ProtoReflect.Descriptor instead.
 func (*AllocateSplit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AllocateSplit) GetParentId() uint64 {
@@ -1633,13 +1782,14 @@ type Answer struct {
 	Split        *v1.Split              `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
 	// For a prefix of ReadShardReports.shard_ids.
 	Shards        []*v1.ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
+	FirstShardId  uint64            `protobuf:"varint,150,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1801,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1814,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1737,6 +1887,13 @@ func (x *Answer) GetShards() []*v1.ShardStatus {
 	return nil
 }
 
+func (x *Answer) GetFirstShardId() uint64 {
+	if x != nil {
+		return x.FirstShardId
+	}
+	return 0
+}
+
 var File_internal_cluster_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
@@ -1744,7 +1901,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"Y\n" +
 	"\x04Plan\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.splitkv.v1.NodeR\x05nodes\x12)\n" +
-	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\xe6\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\x86\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x1d\n" +
@@ -1752,7 +1909,9 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"join_token\x18\x03 \x01(\x06R\tjoinToken\x12'\n" +
 	"\x05route\x18\x04 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12:\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\x12\x17\n" +
-	"\ais_dead\x18\x06 \x01(\bR\x06isDead\"\xae\x01\n" +
+	"\ais_dead\x18\x06 \x01(\bR\x06isDead\x12\x1e\n" +
+	"\n" +
+	"is_retired\x18\x96\x01 \x01(\bR\tisRetired\"\xae\x01\n" +
 	"\bSettings\x12+\n" +
 	"\x11automation_frozen\x18\x01 \x01(\bR\x10automationFrozen\x12%\n" +
 	"\x0etarget_version\x18\x02 \x01(\rR\rtargetVersion\x12\x18\n" +
@@ -1836,7 +1995,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x84\a\n" +
+	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\xcd\a\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
@@ -1859,8 +2018,17 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vlist_events\x18\x15 \x01(\v2\x1d.splitkv.v1.ListEventsRequestH\x00R\n" +
 	"listEvents\x12V\n" +
 	"\x12read_shard_reports\x18\v \x01(\v2&.splitkv.directory.v1.ReadShardReportsH\x00R\x10readShardReports\x124\n" +
-	"\acommand\x18\f \x01(\v2\x18.splitkv.peer.v1.CommandH\x00R\acommandB\t\n" +
-	"\arequest\"J\n" +
+	"\acommand\x18\f \x01(\v2\x18.splitkv.peer.v1.CommandH\x00R\acommand\x12G\n" +
+	"\fretire_nodes\x18\x96\x01 \x01(\v2!.splitkv.directory.v1.RetireNodesH\x00R\vretireNodesB\t\n" +
+	"\arequest\"N\n" +
+	"\vRetireNodes\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12$\n" +
+	"\x0elost_shard_ids\x18\x02 \x03(\x04R\flostShardIds\"\xbc\x01\n" +
+	"\tLocalView\x12$\n" +
+	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12.\n" +
+	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x12.\n" +
+	"\taddresses\x18\x03 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\x12)\n" +
+	"\x06shards\x18\x04 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"J\n" +
 	"\x10ReadShardReports\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12\x19\n" +
 	"\bis_brief\x18\x02 \x01(\bR\aisBrief\"g\n" +
@@ -1873,7 +2041,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
 	"\vchild_count\x18\x03 \x01(\rR\n" +
 	"childCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x81\x03\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xa8\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -1884,7 +2052,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rpending_count\x18\a \x01(\rR\fpendingCount\x12)\n" +
 	"\x06events\x18\x14 \x03(\v2\x11.splitkv.v1.EventR\x06events\x12'\n" +
 	"\x05split\x18\b \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12/\n" +
-	"\x06shards\x18\t \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shardsBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
+	"\x06shards\x18\t \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12%\n" +
+	"\x0efirst_shard_id\x18\x96\x01 \x01(\x04R\ffirstShardIdBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_cluster_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -1899,7 +2068,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 }
 
 var file_internal_cluster_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(Update_Verdict)(0),             // 0: splitkv.directory.v1.Update.Verdict
 	(*Plan)(nil),                    // 1: splitkv.directory.v1.Plan
@@ -1917,84 +2086,91 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*PeerSilence)(nil),             // 13: splitkv.directory.v1.PeerSilence
 	(*Update)(nil),                  // 14: splitkv.directory.v1.Update
 	(*Call)(nil),                    // 15: splitkv.directory.v1.Call
-	(*ReadShardReports)(nil),        // 16: splitkv.directory.v1.ReadShardReports
-	(*Join)(nil),                    // 17: splitkv.directory.v1.Join
-	(*AllocateSplit)(nil),           // 18: splitkv.directory.v1.AllocateSplit
-	(*Answer)(nil),                  // 19: splitkv.directory.v1.Answer
-	(*v1.Node)(nil),                 // 20: splitkv.v1.Node
-	(*v1.Shard)(nil),                // 21: splitkv.v1.Shard
-	(*v1.Route)(nil),                // 22: splitkv.v1.Route
-	(*v1.ArchiveConfig)(nil),        // 23: splitkv.v1.ArchiveConfig
-	(*peerpb.CaptureMessage)(nil),   // 24: splitkv.peer.v1.CaptureMessage
-	(*v1.NodeLoad)(nil),             // 25: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 26: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 27: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 28: splitkv.v1.SetAutomationRequest
-	(*v1.SetArchiveRequest)(nil),    // 29: splitkv.v1.SetArchiveRequest
-	(*v1.ScatterRequest)(nil),       // 30: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 31: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 32: splitkv.v1.ListSplitsRequest
-	(*v1.Event)(nil),                // 33: splitkv.v1.Event
-	(*v1.ListEventsRequest)(nil),    // 34: splitkv.v1.ListEventsRequest
-	(*peerpb.Command)(nil),          // 35: splitkv.peer.v1.Command
-	(*v1.NodeStatus)(nil),           // 36: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 37: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 38: splitkv.v1.Split
+	(*RetireNodes)(nil),             // 16: splitkv.directory.v1.RetireNodes
+	(*LocalView)(nil),               // 17: splitkv.directory.v1.LocalView
+	(*ReadShardReports)(nil),        // 18: splitkv.directory.v1.ReadShardReports
+	(*Join)(nil),                    // 19: splitkv.directory.v1.Join
+	(*AllocateSplit)(nil),           // 20: splitkv.directory.v1.AllocateSplit
+	(*Answer)(nil),                  // 21: splitkv.directory.v1.Answer
+	(*v1.Node)(nil),                 // 22: splitkv.v1.Node
+	(*v1.Shard)(nil),                // 23: splitkv.v1.Shard
+	(*v1.Route)(nil),                // 24: splitkv.v1.Route
+	(*v1.ArchiveConfig)(nil),        // 25: splitkv.v1.ArchiveConfig
+	(*peerpb.CaptureMessage)(nil),   // 26: splitkv.peer.v1.CaptureMessage
+	(*v1.NodeLoad)(nil),             // 27: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 28: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 29: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 30: splitkv.v1.SetAutomationRequest
+	(*v1.SetArchiveRequest)(nil),    // 31: splitkv.v1.SetArchiveRequest
+	(*v1.ScatterRequest)(nil),       // 32: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 33: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 34: splitkv.v1.ListSplitsRequest
+	(*v1.Event)(nil),                // 35: splitkv.v1.Event
+	(*v1.ListEventsRequest)(nil),    // 36: splitkv.v1.ListEventsRequest
+	(*peerpb.Command)(nil),          // 37: splitkv.peer.v1.Command
+	(*v1.NodeStatus)(nil),           // 38: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 39: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 40: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
-	20, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
-	21, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
-	20, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
-	22, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
+	22, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
+	23, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
+	22, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
+	24, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
 	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
-	23, // 5: splitkv.directory.v1.Settings.archive:type_name -> splitkv.v1.ArchiveConfig
+	25, // 5: splitkv.directory.v1.Settings.archive:type_name -> splitkv.v1.ArchiveConfig
 	2,  // 6: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
 	6,  // 7: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
 	4,  // 8: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	22, // 9: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	20, // 10: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	24, // 9: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	22, // 10: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
 	10, // 11: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
 	14, // 12: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
 	15, // 13: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	19, // 14: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	21, // 14: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
 	9,  // 15: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
 	12, // 16: splitkv.directory.v1.Message.sent_after:type_name -> splitkv.directory.v1.LeaderTime
-	24, // 17: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
+	26, // 17: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
 	11, // 18: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	20, // 19: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	25, // 20: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	26, // 21: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	22, // 19: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	27, // 20: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	28, // 21: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
 	13, // 22: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
 	12, // 23: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
 	0,  // 24: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
 	4,  // 25: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	22, // 26: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	24, // 26: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
 	12, // 27: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
-	20, // 28: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
-	17, // 29: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	18, // 30: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	27, // 31: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	28, // 32: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	29, // 33: splitkv.directory.v1.Call.set_archive:type_name -> splitkv.v1.SetArchiveRequest
-	30, // 34: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	31, // 35: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	32, // 36: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	33, // 37: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
-	34, // 38: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
-	16, // 39: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	35, // 40: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
-	20, // 41: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	36, // 42: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	37, // 43: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	38, // 44: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	33, // 45: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	38, // 46: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	26, // 47: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	22, // 28: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
+	19, // 29: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	20, // 30: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	29, // 31: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	30, // 32: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	31, // 33: splitkv.directory.v1.Call.set_archive:type_name -> splitkv.v1.SetArchiveRequest
+	32, // 34: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	33, // 35: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	34, // 36: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	35, // 37: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	36, // 38: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	18, // 39: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	37, // 40: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	16, // 41: splitkv.directory.v1.Call.retire_nodes:type_name -> splitkv.directory.v1.RetireNodes
+	22, // 42: splitkv.directory.v1.LocalView.node:type_name -> splitkv.v1.Node
+	4,  // 43: splitkv.directory.v1.LocalView.page:type_name -> splitkv.directory.v1.Page
+	22, // 44: splitkv.directory.v1.LocalView.addresses:type_name -> splitkv.v1.Node
+	23, // 45: splitkv.directory.v1.LocalView.shards:type_name -> splitkv.v1.Shard
+	22, // 46: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	38, // 47: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	39, // 48: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	40, // 49: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	35, // 50: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	40, // 51: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	28, // 52: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2017,6 +2193,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Call_ListEvents)(nil),
 		(*Call_ReadShardReports)(nil),
 		(*Call_Command)(nil),
+		(*Call_RetireNodes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2024,7 +2201,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,171 @@
+package shardrecovery
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
+)
+
+// clockSlack covers the difference between two nodes' estimates of the cluster time.
+const clockSlack = time.Second
+
+// plan is what a recovery would do, as of one view.
+type plan struct {
+	*pb.RecoverShardsResponse
+	view *clusterView
+	// changing is a replica of a selected range whose state the view lacks, or nil.
+	changing *recoverypb.ReplicaState
+	// epoch is zero until the plan is fenced.
+	epoch uint64
+}
+
+// newPlan recovers the lost ranges that share keys with selection.
+func newPlan(view *clusterView, selection []*pb.Shard) *plan {
+	p := &plan{view: view, RecoverShardsResponse: &pb.RecoverShardsResponse{AutomationFrozen: view.settings.GetSettings().GetAutomationFrozen()}}
+	for _, owner := range view.listOwners() {
+		switch {
+		case !view.isLost(owner):
+		case slices.ContainsFunc(selection, func(selected *pb.Shard) bool { return SharesKeys(selected, owner) }):
+			p.addShard(owner)
+		case !slices.Contains(p.OtherLostShardIds, owner.Id):
+			p.OtherLostShardIds = append(p.OtherLostShardIds, owner.Id)
+		}
+	}
+	if len(p.Shards) > 0 {
+		for _, id := range view.listUnsurveyedNodes() {
+			p.LostNodeIds = append(p.LostNodeIds, uint64(id))
+		}
+		p.Transactions = p.listUncertainTransactions()
+	}
+	return p
+}
+
+func (p *plan) addShard(owner *pb.Shard) {
+	lost := &pb.ShardRecovery{Shard: owner}
+	for _, holder := range p.view.listHolders(owner) {
+		switch holder.Status {
+		case recoverypb.ReplicaState_STATUS_RUNNING:
+			lost.Survivors = append(lost.Survivors, &pb.SurvivingReplica{
+				NodeId: holder.NodeId, ShardId: holder.Shard.Id, LastTerm: holder.LastTerm, LastIndex: holder.LastIndex, LogTimeMicros: holder.LogTimeMicros,
+			})
+		case recoverypb.ReplicaState_STATUS_DAMAGED:
+			lost.DamagedNodeIds = append(lost.DamagedNodeIds, holder.NodeId)
+		default:
+			p.changing = holder
+		}
+	}
+	p.Shards = append(p.Shards, lost)
+}
+
+func (p *plan) listLostShards() (shards []*pb.Shard) {
+	for _, lost := range p.Shards {
+		shards = append(shards, lost.Shard)
+	}
+	return shards
+}
+
+// listAbsentMembers returns the nodes without a survey that a selected shard lists, in any descriptor that a replica holds.
+func (p *plan) listAbsentMembers() (nodeIDs []uint64) {
+	for _, lost := range p.Shards {
+		members := slices.Clone(lost.Shard.Replicas)
+		for _, holder := range p.view.listHolders(lost.Shard) {
+			members = append(members, holder.Shard.Replicas...)
+		}
+		for _, member := range members {
+			if p.view.surveys[member.NodeID()] == nil {
+				nodeIDs = append(nodeIDs, member.NodeId)
+			}
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}
+
+// newSurveyRequest leaves out the transactions that began after the last message of any
+// absent member. None of them can have committed, and clients that retry keep adding more.
+func (p *plan) newSurveyRequest() *recoverypb.SurveyRequest {
+	var limit ids.Timestamp
+	for _, id := range p.listAbsentMembers() {
+		var memberLimit ids.Timestamp
+		for _, survey := range p.view.surveys {
+			if millis, isKnown := survey.SilenceMillis[id]; isKnown {
+				memberLimit = max(memberLimit, ids.Timestamp(survey.ClusterTimeMicros).Add(clockSlack-time.Duration(millis)*time.Millisecond))
+			}
+		}
+		limit = max(limit, cmp.Or(memberLimit, math.MaxInt64))
+	}
+	return &recoverypb.SurveyRequest{LostShards: p.listLostShards(), MaxStartTimeMicros: int64(cmp.Or(limit, math.MaxInt64))}
+}
+
+// checkLostNodes refuses a silent node that the operator has not given up: it may hold a newer shard, and would miss the fence.
+func (p *plan) checkLostNodes(declaredIDs []uint64) error {
+	for _, id := range declaredIDs {
+		switch nodeID := ids.NodeID(id); {
+		case p.view.surveys[nodeID] != nil:
+			return newRefusal("node %d is not lost: it answers at %s", id, p.view.getAddress(nodeID))
+		case !slices.Contains(p.LostNodeIds, id) && !p.view.fence.ExcludesNode(nodeID) && !p.view.isRemoved(nodeID):
+			return newRefusal("--lost-nodes lists node %d, which does not exist", id)
+		}
+	}
+	if len(declaredIDs) == 0 {
+		declaredIDs = p.listAbsentMembers()
+	}
+	others := slices.DeleteFunc(slices.Clone(p.LostNodeIds), func(id uint64) bool {
+		return slices.Contains(declaredIDs, id) || p.view.isRemoved(ids.NodeID(id))
+	})
+	if len(others) > 0 {
+		return newRefusal("nodes %v do not answer either, and may know of newer shards; start them, "+
+			"or if all of nodes %v are permanently lost, list them in --lost-nodes", others, p.LostNodeIds)
+	}
+	return nil
+}
+
+// checkSilence refuses a lost node that only the coordinator cannot reach.
+func (p *plan) checkSilence() error {
+	for _, nodeID := range p.view.listLiveNodes() {
+		for _, lostID := range p.LostNodeIds {
+			if millis, isKnown := p.view.surveys[nodeID].SilenceMillis[lostID]; isKnown && millis < minSilence.Milliseconds() {
+				return newRefusal("node %d still hears node %d; power that off, or repair the network", nodeID, lostID)
+			}
+		}
+	}
+	return nil
+}
+
+// checkSettled returns why the view, which resulted from request, may lack a survivor or a transaction.
+func (p *plan) checkSettled(request *recoverypb.SurveyRequest) error {
+	for _, id := range p.view.listLiveNodes() {
+		if p.view.surveys[id].IsRebuilding {
+			return newRefusal("node %d is still rebuilding shards for another recovery", id)
+		}
+	}
+	if p.changing != nil {
+		return newRefusal("the replica of shard %d on node %d is starting or stopping", p.changing.Shard.Id, p.changing.NodeId)
+	}
+	if len(p.Shards) > 0 && !slices.EqualFunc(request.LostShards, p.listLostShards(), (*pb.Shard).EqualVT) {
+		return newRefusal("the descriptors of the lost shards keep changing")
+	}
+	return nil
+}
+
+func (p *plan) checkSurvivors(allowsEmpty bool) error {
+	var shardIDs, damagedIDs []uint64
+	for _, lost := range p.Shards {
+		if len(lost.Survivors) == 0 && lost.Shard.ShardID() != ids.SystemShard {
+			shardIDs, damagedIDs = append(shardIDs, lost.Shard.Id), append(damagedIDs, lost.DamagedNodeIds...)
+		}
+	}
+	const remedy = "bring one of their nodes back, or pass --allow-empty to recreate them without any record"
+	switch slices.Sort(damagedIDs); {
+	case len(shardIDs) == 0 || allowsEmpty:
+		return nil
+	case len(damagedIDs) > 0:
+		return newRefusal("shards %v have no surviving replica but the damaged stores on nodes %v; %s", shardIDs, slices.Compact(damagedIDs), remedy)
+	}
+	return newRefusal("shards %v have no surviving replica; %s", shardIDs, remedy)
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// ErrRetired ends the process of a node that was given up as lost, and refuses its later starts.
+var ErrRetired = errors.New("'splitkv shard recover' has retired this node, so its data directory can never run again; " +
+	"move the directory aside, and start the node with an empty one and --join")
+
+func (n *Node) loadFence() error {
+	identity := n.shared.Catalog.Identity()
+	if n.fence.Store(identity.RecoveryFence); identity.RecoveryFence.ExcludesNode(ids.NodeID(identity.NodeId)) {
+		return ErrRetired
+	}
+	return nil
+}
+
+// extendFence takes effect at once, and runs done when that is durable.
+func (n *Node) extendFence(added *statepb.RecoveryFence, done func()) {
+	n.shared.Catalog.Update(func() { n.shared.Runtime.Go(done) }, func(batch *catalog.Batch) {
+		batch.EditIdentity(func(identity *statepb.Identity) {
+			identity.RecoveryFence = identity.RecoveryFence.MergeWith(added)
+			n.fence.Store(identity.RecoveryFence)
+		})
+	})
+}
+
+func (n *Node) recordRetirement(id ids.NodeID) {
+	if n.fence.Load().ExcludesNode(id) {
+		return
+	}
+	n.extendFence(&statepb.RecoveryFence{RetiredNodeIds: []uint64{uint64(id)}}, func() {
+		if id == n.shared.NodeID {
+			n.options.OnFailure(ErrRetired)
+		}
+	})
+}
+
+// checkRetirement reports whether messages may be handled, which requires that neither end is retired.
+// It tells a retired sender so, because retired nodes can form a majority among themselves.
+func (n *Node) checkRetirement(from ids.NodeID, messages []*peerpb.Message) bool {
+	fence, hasNotice := n.fence.Load(), slices.ContainsFunc(messages, (*peerpb.Message).GetIsReceiverRetired)
+	switch isSenderRetired := fence.ExcludesNode(from); {
+	case !isSenderRetired && !hasNotice:
+		return !fence.ExcludesNode(n.shared.NodeID)
+	case !isSenderRetired:
+		n.recordRetirement(n.shared.NodeID)
+	case !hasNotice:
+		n.options.Network.Send(from, &peerpb.Message{IsReceiverRetired: true})
+	}
+	return false
+}
+
+func (n *Node) isRetiredAddress(address string) bool {
+	return slices.ContainsFunc(n.fence.Load().GetRetiredNodeIds(), func(id uint64) bool { return n.directory.GetAddress(ids.NodeID(id)) == address })
+}
+
+func (s *replicaSet) isFenced(record *statepb.Catalog) bool {
+	return s.node.fence.Load().ExcludesReplica(record.Shard.ShardID(), ids.ReplicaID(record.ReplicaId))
+}

@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
+)
+
+// minRecoveryTimeout allows for survivors that replay long logs.
+const minRecoveryTimeout = 10 * time.Minute
+
+func newShardRecoverCommand(options *globalOptions) *cobra.Command {
+	var (
+		request   pb.RecoverShardsRequest
+		lostNodes []string
+	)
+	command := &cobra.Command{
+		Use:   "recover {SHARD_ID... | --all} {--dry-run | --accept-data-loss}",
+		Short: "Rebuild shards that have permanently lost their majority",
+		Long: `Rebuild shards that have permanently lost their majority.
+
+Each is replaced by a new shard with the records of its most advanced surviving
+replica, which may lack acknowledged writes. A lost system shard is always included.
+
+First power the lost nodes off. The command retires them: their data directories
+can never run again. If it is interrupted, repeat it.`,
+		PreRunE: func(_ *cobra.Command, arguments []string) (err error) {
+			switch {
+			case request.All == (len(arguments) > 0):
+				return errors.New("pass either shard IDs or --all")
+			case !request.DryRun && !request.AcceptDataLoss:
+				return errors.New("a recovery can lose acknowledged writes; pass --dry-run to see which, or --accept-data-loss to proceed")
+			}
+			if request.ShardIds, err = parseIDs("SHARD_ID", arguments); err == nil {
+				request.LostNodeIds, err = parseIDs("--lost-nodes", lostNodes)
+			}
+			return err
+		},
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), max(minRecoveryTimeout, options.commandTimeout))
+			defer cancel()
+			report, err := recoverShards(ctx, admin, &request)
+			if report == nil {
+				return err
+			}
+			isDone := !request.DryRun && err == nil
+			return errors.Join(err, options.printResult(command, report, func(output io.Writer) { printRecovery(output, report, isDone) }))
+		}),
+	}
+	flags := command.Flags()
+	flags.BoolVar(&request.All, "all", false, "recover every shard that has lost its majority")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "only show the lost nodes, the survivors and what may be lost")
+	flags.BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "accept the loss of the writes that no survivor has")
+	flags.StringSliceVar(&lostNodes, "lost-nodes", nil, "IDs of all lost nodes (default: the silent members of the recovered shards)")
+	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "recreate a shard of which no replica survives, without any record")
+	return command
+}
+
+func parseIDs(name string, texts []string) (parsed []uint64, _ error) {
+	for _, text := range texts {
+		id, err := parseID(name, text)
+		if err != nil {
+			return nil, err
+		}
+		parsed = append(parsed, id)
+	}
+	return parsed, nil
+}
+
+// recoverShards returns the report of a dry run if the recovery itself fails,
+// because a repetition does not report on the shards that have been replaced.
+func recoverShards(ctx context.Context, admin *adminclient.Client, request *pb.RecoverShardsRequest) (*pb.RecoverShardsResponse, error) {
+	dryRun := request.CloneVT()
+	dryRun.DryRun = true
+	planned, err := admin.RecoverShards(ctx, dryRun)
+	if err != nil || request.DryRun {
+		return planned, err
+	}
+	report, err := admin.RecoverShards(ctx, request)
+	switch {
+	case err == nil:
+		return report, nil
+	case adminclient.IsTransient(err):
+		err = withExitCode(exitUnknownOutcome, fmt.Errorf("the recovery may be unfinished; repeat it: %w", err))
+	}
+	return planned, err
+}
+
+func printRecovery(output io.Writer, report *pb.RecoverShardsResponse, isDone bool) {
+	if len(report.Shards) > 0 {
+		printRecoveredShards(output, report.Shards)
+		printUncertainTransactions(output, report.Transactions)
+		fmt.Fprintln(output)
+	}
+	switch {
+	case len(report.Shards) == 0:
+		fmt.Fprintln(output, "No selected shard lacks a majority, so there is nothing to recover.")
+	case !isDone:
+		fmt.Fprintf(output, "Shards to recover: %d. Nodes to retire permanently: %s.\n", len(report.Shards), formatIDs(report.LostNodeIds))
+	default:
+		fmt.Fprintf(output, "Recovered shards: %d. Newly retired nodes: %s.\n", len(report.Shards), formatIDs(report.LostNodeIds))
+		fmt.Fprintln(output, "Each new shard has one replica until it is repaired. Replace the lost nodes, and follow that with 'splitkv shard list'.")
+		if report.AutomationFrozen {
+			fmt.Fprintln(output, "Automation is frozen, so the repair waits for 'splitkv cluster unfreeze'.")
+		}
+	}
+	if len(report.OtherLostShardIds) > 0 {
+		fmt.Fprintf(output, "Other shards without a majority, which --all includes: %s.\n", formatIDs(report.OtherLostShardIds))
+	}
+}
+
+func printRecoveredShards(output io.Writer, shards []*pb.ShardRecovery) {
+	printRow(output, "SHARD", "NEW ID", "RANGE", "SURVIVOR", "MAY BE LOST")
+	for _, lost := range shards {
+		newID, keyRange, survivor, loss := "-", lost.Shard.Range().String(), "none", "every record"
+		if lost.NewShardId != 0 {
+			newID = fmt.Sprint(lost.NewShardId)
+		}
+		if len(lost.Survivors) > 0 {
+			chosen := lost.Survivors[0]
+			if survivor = fmt.Sprintf("node %d at index %d", chosen.NodeId, chosen.LastIndex); chosen.ShardId != lost.Shard.Id {
+				survivor += fmt.Sprintf(" of shard %d", chosen.ShardId)
+			}
+			if loss = "any write"; chosen.LogTimeMicros != 0 {
+				loss = "writes after " + formatMicros(chosen.LogTimeMicros)
+			}
+		}
+		if len(lost.DamagedNodeIds) > 0 {
+			survivor += fmt.Sprintf(" (damaged on nodes %v)", lost.DamagedNodeIds)
+		}
+		if lost.Shard.ShardID() == ids.SystemShard {
+			keyRange, loss = "system", "events, and the history of splits"
+		}
+		printRow(output, lost.Shard.Id, newID, keyRange, survivor, loss)
+	}
+}
+
+func printUncertainTransactions(output io.Writer, transactions []*pb.UncertainTransaction) {
+	if len(transactions) > 0 {
+		fmt.Fprintf(output, "\nTransactions that may be applied only in part: %d.\n", len(transactions))
+		printRow(output, "BEGAN", "HOME", "OUTCOME", "AFFECTED WRITES")
+	}
+	for _, transaction := range transactions {
+		var writes []string
+		for _, key := range transaction.UnconfirmedKeys {
+			writes = append(writes, quoteKey(key))
+		}
+		for _, write := range transaction.DiscardedWrites {
+			writes = append(writes, enumname.Format(write.Kind)+" "+quoteKey(write.Key))
+		}
+		outcome, effect := "unknown", "discarded: "
+		if transaction.Committed {
+			outcome, effect = "committed", "may be lost in the partitions of: "
+		}
+		printRow(output, formatMicros(transaction.StartTimeMicros), quoteKey(transaction.Home), outcome, effect+strings.Join(writes, ", "))
+	}
+}
+
+func formatMicros(micros int64) string {
+	return ids.Timestamp(micros).Time().UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+func formatIDs(list []uint64) string {
+	return cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(list), "[]"), " ", ","), "none")
+}

@@ -1,0 +1,81 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+func TestRecoverClusterFromItsLastNode(t *testing.T) {
+	t.Parallel()
+	ctx, lostIndexes := harness.NewContext(t), []int{1, 2}
+	cluster := startCluster(t, localcluster.Options{SplitKeys: [][]byte{[]byte("m")}, OnExit: func(index int, err error) {
+		if index == 0 {
+			t.Errorf("the survivor exited: %v", err)
+		}
+	}})
+	seats, load := cluster.loadSeats(500), cluster.startLoad()
+	cluster.run("shard", "recover", "2").RequireFailure(t, 3, "--accept-data-loss")
+	cluster.run("shard", "recover", "2", "--all", "--dry-run").RequireFailure(t, 3, "either shard IDs or --all")
+	require.NoError(t, cluster.Kill(1))
+	load.waitForProgress() // The survivor now has every acknowledged write.
+	cluster.run("shard", "recover", "2", "--accept-data-loss").RequireFailure(t, 5, "shard 2 is not lost")
+	require.NoError(t, cluster.Pause(2))
+	cluster.runOnNode(0, "shard", "recover", "2", "--accept-data-loss").RequireFailure(t, 5, "may be paused")
+	require.NoError(t, cluster.Kill(2))
+
+	plan := cluster.mustRun("shard", "recover", "2", "--dry-run")
+	require.Regexp(t, fmt.Sprintf(`2 +- +\["", "m"\) +node %d at index \d+ +writes after \d{4}-`, cluster.NodeID(0)), plan)
+	require.Contains(t, plan, "Other shards without a majority, which --all includes: 3.")
+	require.Contains(t, cluster.mustRun("shard", "recover", "2", "--accept-data-loss"), "Recovered shards: 2.")
+	require.Contains(t, cluster.mustRun("shard", "recover", "2", "--accept-data-loss"), "nothing to recover")
+	require.Contains(t, cluster.mustRun("shard", "recover", "3", "--accept-data-loss"), "Recovered shards: 1.")
+	load.waitForProgress()
+
+	for _, index := range lostIndexes {
+		_ = cluster.Restart(ctx, index) // The process may exit before it answers.
+		waitUntil(t, "the retired node exits", func() bool {
+			log, err := os.ReadFile(cluster.LogPath(index))
+			return err == nil && strings.Contains(string(log), "has retired this node")
+		})
+		require.NoError(t, cluster.Wipe(index))
+		require.NoError(t, cluster.Restart(ctx, index))
+	}
+	cluster.waitForReplication()
+	load.stop()
+	cluster.requireSeats(seats)
+}
+
+func TestRecoverDozensOfShardsAtOnce(t *testing.T) {
+	const shardCount = 200
+	options := localcluster.Options{NodeCount: 5}
+	for index := 1; index < shardCount; index++ {
+		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "seat/e42/sec%03d#", index))
+	}
+	cluster := startCluster(t, options)
+	cluster.mustRun("cluster", "freeze") // A slow load would otherwise leave time for a repair.
+	members := cluster.listShards()[0].Route.Shard.Replicas
+	require.NoError(t, cluster.Kill(cluster.FindIndex(members[0].NodeID())))
+	seats := cluster.loadSeats(100 * shardCount)
+	require.NoError(t, cluster.Kill(cluster.FindIndex(members[1].NodeID())))
+
+	start := time.Now()
+	report := decode(t, &pb.RecoverShardsResponse{}, cluster.run("shard", "recover", "--all", "--accept-data-loss", "-o", "json"))
+	cluster.requireSeats(seats)
+	t.Logf("%d of %d shards were recovered, and all were read, in %v", len(report.Shards), shardCount, time.Since(start))
+	require.GreaterOrEqual(t, len(report.Shards), 24)
+	require.ElementsMatch(t, []uint64{members[0].NodeId, members[1].NodeId}, report.LostNodeIds)
+	require.True(t, report.AutomationFrozen)
+	cluster.mustRun("cluster", "unfreeze")
+	cluster.waitForReplication()
+	t.Logf("all had three replicas after %v", time.Since(start))
+	cluster.requireSeats(seats)
+}
