@@ -47,3 +47,9 @@ The survivor gives only the events and splits.
 ## OPS-10
 
 A stale parent stayed for five minutes if any child listed its replica. It now stays only while it could spare some member a snapshot.
+
+## OPS-4
+
+`backup --lost-shards` needed an earlier backup, and `import` raised the versions of every shard before it wrote. A partial backup keeps a piece for each
+missing range, so the pieces still tile the key space. The mark is inside the manifest's digest, which makes a release that does not know it refuse the backup.
+An import cannot raise the versions of a shard that is down. If that shard is later recovered, it starts a far higher epoch anyway.

@@ -24,10 +24,10 @@ import (
 )
 
 // runLostShardProcedure runs the commands of the manual's section, with variables in their environment.
-func runLostShardProcedure(t *testing.T, variables ...string) string {
+func runLostShardProcedure(t *testing.T, heading string, variables ...string) string {
 	manual, err := os.ReadFile("../../docs/recovery.md")
 	require.NoError(t, err)
-	match := regexp.MustCompile("(?s)## No replica of a shard survives.*?```sh(.*?)```").FindSubmatch(manual)
+	match := regexp.MustCompile("(?s)## " + heading + ".*?```sh(.*?)```").FindSubmatch(manual)
 	require.NotNil(t, match)
 	shell := exec.CommandContext(harness.NewContext(t), "sh", "-euc", `splitkv() { "$BINARY" "$@"; }`+string(match[1]))
 	shell.Dir, shell.Env = t.TempDir(), slices.Concat(os.Environ(), variables, []string{"BINARY=" + harness.GetBinary(t)})
@@ -119,7 +119,8 @@ func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
 		return harness.RunOn(t, cluster, append([]string{"backup", t.TempDir(), "--lost-shards", shardIDs, "--fill-from", earlierBackup}, flags...)...)
 	}
 	replacement := startCluster(t, 1)
-	output := runLostShardProcedure(t, "OLD_CLUSTER="+strings.Join(cluster.Endpoints(), ","), "NEW_CLUSTER="+replacement.Endpoints()[0],
+	output := runLostShardProcedure(t, "No replica of a shard survives",
+		"OLD_CLUSTER="+strings.Join(cluster.Endpoints(), ","), "NEW_CLUSTER="+replacement.Endpoints()[0],
 		"LOST_SHARD_IDS="+lostList, "LAST_BACKUP="+lastBackup)
 	require.Equal(t, len(lostIDs), strings.Count(output, "lose the writes and deletions since"), output)
 	restored, actual := connect(t, replacement.Endpoints()...), map[string]string{}
@@ -144,4 +145,61 @@ func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
 		require.NoError(t, os.Truncate(piece, 0))
 	}
 	runBackup(lostList, lastBackup).RequireFailure(t, exitViolation, "checksum mismatch")
+}
+
+func TestTransfersWorkAroundLostShardUntilItsDocumentedRecovery(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, 5, "g", "p"), t.TempDir()
+	run := func(arguments ...string) harness.Result { return harness.RunOn(t, cluster, arguments...) }
+	run("cluster", "freeze").RequireSuccess(t)
+	lostNodes := waitForRoute(t, cluster, "h").Shard.Replicas[:2]
+	for _, key := range []string{"a", "z"} {
+		shard, spareNode := waitForRoute(t, cluster, key).Shard, ids.NodeID(1)
+		for shard.FindReplicaOnNode(spareNode) != nil {
+			spareNode++
+		}
+		if shard.FindReplicaOnNode(lostNodes[0].NodeID()) != nil && shard.FindReplicaOnNode(lostNodes[1].NodeID()) != nil {
+			run("shard", "move", fmt.Sprint(shard.Id), "--from", fmt.Sprint(lostNodes[0].NodeId), "--to", fmt.Sprint(spareNode)).RequireSuccess(t)
+		}
+	}
+	require.NoError(t, cluster.Kill(cluster.FindIndex(lostNodes[0].NodeID())))
+	for _, key := range []string{"a", "h", "z"} {
+		run("put", key, "1").RequireSuccess(t)
+	}
+	require.NoError(t, cluster.Kill(cluster.FindIndex(lostNodes[1].NodeID())))
+
+	// Each command waits 10 s for the lost shard.
+	partial, input := filepath.Join(directory, "partial"), filepath.Join(directory, "input")
+	require.NoError(t, os.WriteFile(input, []byte(`{"key":"b","value":"2"}`+"\n"), 0o600))
+	var backedUp, exported, imported harness.Result
+	var commands sync.WaitGroup
+	commands.Go(func() { backedUp = run("backup", partial, "--partial", "-o", "json") })
+	commands.Go(func() { exported = run("export", "--partial") })
+	commands.Go(func() { imported = run("import", input) })
+	commands.Wait()
+	require.Contains(t, backedUp.RequireSuccess(t), `"missing_ranges":[{"start_base64":"Zw==","end_base64":"cA=="}]`)
+	require.Regexp(t, `(?s)"key":"a".*"key":"z"`, exported.RequireSuccess(t))
+	require.Contains(t, exported.Stderr, `missing: keys ["g", "p")`)
+	imported.RequireSuccess(t)
+	store := connect(t, cluster.Endpoints()...)
+	result, err := store.Txn(harness.NewContext(t), []client.Op{client.OpPut("y", []byte("3"))})
+	require.NoError(t, err)
+	require.Greater(t, result.Version, uint64(1<<36), "a shard that serves starts the import's epoch, even without a key of its input")
+
+	const refusal = `the backup is partial: it lacks keys [["g", "p")]`
+	replacement := startCluster(t, 1)
+	harness.Run(t, "restore", partial, "--verify-only").RequireFailure(t, exitConflict, refusal)
+	harness.Run(t, "export", "--from-backup", partial).RequireFailure(t, exitConflict, refusal)
+	require.Contains(t, harness.Run(t, "export", "--from-backup", partial, "--prefix", "z").RequireSuccess(t), `"key":"z"`)
+	harness.RunOn(t, replacement, "restore", partial).RequireFailure(t, exitConflict, refusal)
+	require.Contains(t, harness.RunOn(t, replacement, "restore", partial, "--partial").RequireSuccess(t), `missing: keys ["g", "p")`)
+	require.Equal(t, "1\n", harness.RunOn(t, replacement, "get", "z").RequireSuccess(t))
+
+	runLostShardProcedure(t, "A shard has lost its majority", "SPLITKV_ENDPOINTS="+strings.Join(cluster.Endpoints(), ","))
+	run("restore", partial, "--prefix", "h", "--replace").RequireFailure(t, exitConflict, refusal)
+	actual := map[string]string{}
+	for _, record := range scanAll(t, store) {
+		actual[record.Key] = string(record.Value)
+	}
+	require.Equal(t, map[string]string{"a": "1", "b": "2", "h": "1", "y": "3", "z": "1"}, actual)
 }

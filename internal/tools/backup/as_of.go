@@ -31,7 +31,7 @@ func Open(ctx context.Context, location string, options ReadOptions, ranges keys
 	if options.AsOf != nil {
 		return openArchive(ctx, location, options, ranges, progress)
 	}
-	whole, err := openBackup(ctx, location)
+	whole, err := openBackup(ctx, location, ranges...)
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
 func (w *pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error {
 	for start := span.Start; ; {
 		piece, err := w.writeLiveShard(ctx, start)
-		if err == nil {
+		if piece.IsMissing = isOmitted(w.source, start); err == nil {
 			err = w.backup.addPiece(ctx, piece)
 		}
 		if err != nil {

@@ -57,7 +57,7 @@ func (r *importRun) checkUnfinished(ctx context.Context) error {
 func (r *importRun) loadInput(ctx context.Context) (err error) {
 	// The epoch covers the keys that the input lacks, which may have existed in its source.
 	// Its probes also fence the requests that other imports have sent.
-	if err := raiseVersions(ctx, r.store, uint64(r.offset)); err != nil {
+	if err := r.startEpoch(ctx); err != nil {
 		return err
 	}
 	if r.plan, err = newImportPlan(ctx, r.store, r.input); err != nil {

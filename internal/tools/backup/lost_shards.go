@@ -19,7 +19,7 @@ import (
 )
 
 // parallelProbeCount lost shards are probed at once, since each lost node takes a dial timeout.
-const parallelProbeCount = 32
+const parallelProbeCount = 256
 
 // A shard counts as lost only if it serves nothing for minOutageDuration, which outlasts an election.
 const (
@@ -37,7 +37,7 @@ type FilledSource struct {
 	Source
 	// LostRoutes are in key order.
 	LostRoutes []*pb.Route
-	// earlier is verified only as its pieces are read.
+	// earlier is verified only as its pieces are read. It is nil after OmitLostShards.
 	earlier *Verified
 }
 
@@ -68,7 +68,12 @@ func FillLostShards(ctx context.Context, cluster Source, shardIDs []uint64, dire
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(parallelProbeCount)
 	for _, route := range routes {
-		probes.Go(func() error { return checkShardIsLost(ctx, cluster, route) })
+		probes.Go(func() error {
+			if err := earlier.Manifest.checkCovers(route.Shard.Range()); err != nil {
+				return err
+			}
+			return checkShardIsLost(ctx, cluster, route)
+		})
 	}
 	if err := probes.Wait(); err != nil {
 		return nil, err
@@ -109,17 +114,30 @@ func checkNoReplicaServes(ctx context.Context, cluster Source, route *pb.Route) 
 // GetFillTime returns the time before which the lost ranges have every acknowledged write.
 func (s *FilledSource) GetFillTime() time.Time { return s.earlier.Manifest.StartedAt }
 
+// findLostRoute returns nil unless key is in a lost shard.
+func (s *FilledSource) findLostRoute(key []byte) *pb.Route {
+	for _, route := range s.LostRoutes {
+		if route.Shard.Range().Contains(key) {
+			return route
+		}
+	}
+	return nil
+}
+
 // ReadShard implements Source.
 func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
-	index := slices.IndexFunc(s.LostRoutes, func(route *pb.Route) bool { return route.Shard.Range().Contains(request.Start) })
-	if index < 0 {
+	lost := s.findLostRoute(request.Start)
+	if lost == nil {
 		request = request.CloneVT()
 		for _, route := range s.LostRoutes {
 			request.LostShards = append(request.LostShards, route.Shard)
 		}
 		return s.Source.ReadShard(ctx, node, request, visit)
 	}
-	header := &pb.ReadShardResponse{Shard: s.LostRoutes[index].Shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}
+	if s.earlier == nil {
+		return visit(&pb.ReadShardResponse{Shard: lost.Shard, LacksIdempotencyResults: true})
+	}
+	header := &pb.ReadShardResponse{Shard: lost.Shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}
 	// The earlier backup has other boundaries if shards have split since.
 	span := keys.Range{Start: request.Start, End: header.Shard.End}
 	var pieces []Piece

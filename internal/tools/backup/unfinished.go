@@ -131,9 +131,9 @@ func (b *unfinishedBackup) decodeProgress(ctx context.Context, data []byte, clus
 	if wasPerShard := b.header.Capture == nil; wasPerShard != isPerShard {
 		return fmt.Errorf("%s holds an unfinished backup that only --per-shard=%t continues: %w", b.target, wasPerShard, os.ErrExist)
 	}
-	// A piece whose line or file is incomplete is written again.
+	// A piece whose line or file is incomplete is written again. So is a missing one, whose shard may serve by now.
 	for piece := (Piece{}); decoder.Decode(&piece) == nil; piece = (Piece{}) {
-		if info, err := b.target.Stat(ctx, piece.File); err == nil && info.ByteCount == int64(piece.ByteCount) {
+		if info, err := b.target.Stat(ctx, piece.File); err == nil && info.ByteCount == int64(piece.ByteCount) && !piece.IsMissing {
 			b.pieces = append(b.pieces, piece)
 		}
 	}

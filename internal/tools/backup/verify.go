@@ -53,13 +53,16 @@ type section struct {
 	readBlocks func(context.Context, piece.BlockVisitor) error
 }
 
-// openBackup reads only the manifest of the backup at location.
-func openBackup(ctx context.Context, location string) (*Verified, error) {
+// openBackup reads only the manifest of the backup at location, which must hold requiredRanges.
+func openBackup(ctx context.Context, location string, requiredRanges ...keys.Range) (*Verified, error) {
 	store, err := objectstore.Open(location)
 	if err != nil {
 		return nil, err
 	}
 	manifest, err := readManifest(ctx, store)
+	if err == nil {
+		err = manifest.checkCovers(requiredRanges...)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +77,16 @@ func Verify(ctx context.Context, location string, progress *Progress) (*Verified
 
 // VerifyWithNodes is Verify, but leaves the reading, here and in a restore, to those of readers that share location.
 func VerifyWithNodes(ctx context.Context, location string, readers *NodeReaders, progress *Progress) (*Verified, error) {
-	b, err := openBackup(ctx, location)
+	return verifyBackup(ctx, location, readers, progress, keys.Range{})
+}
+
+// VerifyPartial is VerifyWithNodes, but also accepts a partial backup. Its missing ranges are restored as empty.
+func VerifyPartial(ctx context.Context, location string, readers *NodeReaders, progress *Progress) (*Verified, error) {
+	return verifyBackup(ctx, location, readers, progress)
+}
+
+func verifyBackup(ctx context.Context, location string, readers *NodeReaders, progress *Progress, requiredRanges ...keys.Range) (*Verified, error) {
+	b, err := openBackup(ctx, location, requiredRanges...)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,8 +18,8 @@ const perShardWarning = "Warning: this backup may have read its shards at differ
 
 func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 	if !manifest.HasAllIdempotencyResults() {
-		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of its source, "+
-			"which cannot send them; they may have served it, or the backup from which its cluster was restored. "+
+		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of its source, at least in part, "+
+			"because of an old release, a lost shard or a recent restore. "+
 			"A restored cluster rejects new idempotency keys until %v after the backup ended.",
 			pb.IdempotencyWindow))
 	}
@@ -28,6 +29,7 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 	var createOptions backup.CreateOptions
 	var lostShards []string
 	var fillDirectory, fillClusterID string
+	var isPartial bool
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Back up a running cluster",
@@ -40,26 +42,34 @@ otherwise, and shards may split or move meanwhile. It needs the admin role.`,
 			createOptions.Notify = newProgressPrinter(command).printNotice
 			cluster := &backup.ClusterSource{Admin: admin}
 			var source backup.Source = cluster
-			if command.Flags().Changed("lost-shards") {
-				filled, err := fillLostShards(command, source, lostShards, fillDirectory, fillClusterID)
-				if err != nil {
-					return classifyTransferError(err)
-				}
-				source, createOptions.PerShard = filled, true
-			} else {
-				createOptions.Nodes = cluster
+			var err error
+			switch {
+			case isPartial:
+				source, err = backup.OmitLostShards(command.Context(), cluster)
+			case command.Flags().Changed("lost-shards"):
+				source, err = fillLostShards(command, cluster, lostShards, fillDirectory, fillClusterID)
 			}
+			if err != nil {
+				return classifyTransferError(err)
+			}
+			if source == cluster {
+				createOptions.Nodes = cluster
+			} else {
+				createOptions.PerShard = true
+			}
+			var missing []keys.Range
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
 				manifest, err := backup.Create(command.Context(), source, arguments[0], createOptions, progress)
 				if err == nil {
 					warnOfMissingResults(command, manifest)
+					missing = manifest.ListMissingRanges()
 				}
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			return options.printSummary(command, summary)
+			return options.printSummary(command, summary.addMissingRanges(missing))
 		}),
 	}
 	command.Flags().BoolVar(&createOptions.Resume, "resume", false, "if DIRECTORY holds an unfinished backup, continue it")
@@ -68,7 +78,9 @@ otherwise, and shards may split or move meanwhile. It needs the admin role.`,
 	command.Flags().StringSliceVar(&lostShards, "lost-shards", nil, "IDs of shards that have lost their majority for good; implies --per-shard")
 	command.Flags().StringVar(&fillDirectory, "fill-from", "", "an earlier backup, which supplies the keys of --lost-shards")
 	command.Flags().StringVar(&fillClusterID, "fill-cluster-id", "", "the cluster of the --fill-from backup, if this one was restored from it")
+	command.Flags().BoolVar(&isPartial, "partial", false, "omit and name the shards that do not serve for 10s; if there are any, implies --per-shard")
 	command.MarkFlagsRequiredTogether("lost-shards", "fill-from")
+	command.MarkFlagsMutuallyExclusive("lost-shards", "partial")
 	return command
 }
 
@@ -106,7 +118,9 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 	}
 	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
 	resume := command.Flags().Bool("resume", false, "accept a cluster that holds part of this backup, and write the rest")
+	isPartial := command.Flags().Bool("partial", false, "accept a partial backup, and leave the ranges that it lacks empty")
 	addAsOfFlags(command)
+	command.MarkFlagsMutuallyExclusive("partial", "as-of")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
 		readOptions, err := parseReadOptions(command)
@@ -123,7 +137,13 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 				}
 				return verified.VerifyPieces(ctx, progress)
 			}
-			if verified, err = backup.VerifyWithNodes(ctx, arguments[0], readers, progress); err != nil {
+			verifyBackup := backup.VerifyWithNodes
+			if *isPartial {
+				verifyBackup = backup.VerifyPartial
+			}
+			if verified, err = verifyBackup(ctx, arguments[0], readers, progress); errors.Is(err, backup.ErrPartial) {
+				return fmt.Errorf("%w; --partial accepts that", err)
+			} else if err != nil {
 				return err
 			}
 			if !verified.Manifest.IsConsistent {
@@ -137,7 +157,7 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 			if err != nil {
 				return err
 			}
-			return options.printSummary(command, summary)
+			return options.printSummary(command, summary.addMissingRanges(verified.Manifest.ListMissingRanges()))
 		}
 		return options.withClient(ctx, bulkClientConfig, func(store *client.Client) error {
 			// Restore checks this too, but verification can take hours.
@@ -163,7 +183,7 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 			if err != nil {
 				return err
 			}
-			return options.printSummary(command, summary)
+			return options.printSummary(command, summary.addMissingRanges(verified.Manifest.ListMissingRanges()))
 		})
 	}
 	return command

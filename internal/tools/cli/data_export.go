@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
@@ -19,8 +20,9 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 	selection := addRangeFlags(command)
 	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue at its last partition")
 	location := command.Flags().String("from-backup", "", "read this backup or archive, a directory or s3://BUCKET/PREFIX, in place of a cluster")
+	isPartial := command.Flags().Bool("partial", false, "omit and name the shards that do not serve for 10s")
 	addAsOfFlags(command)
-	command.MarkFlagsMutuallyExclusive("from-backup", "resume")
+	command.MarkFlagsMutuallyExclusive("from-backup", "resume", "partial")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if *resume && path == "-" {
@@ -36,14 +38,26 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 			return newUsageError("--as-of needs --from-backup")
 		}
 		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
+			var source backup.LineStore = store
+			var missing []keys.Range
+			if *isPartial {
+				if missing, err = backup.ListUnservedRanges(command.Context(), store, span); err != nil {
+					return err
+				}
+				source = backup.SkipRanges(store, missing)
+			}
 			summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
 				if path == "-" {
-					return backup.Export(command.Context(), store, span, command.OutOrStdout(), progress)
+					return backup.Export(command.Context(), source, span, command.OutOrStdout(), progress)
 				}
-				return backup.ExportFile(command.Context(), store, span, path, *resume, progress)
+				return backup.ExportFile(command.Context(), source, span, path, *resume, progress)
 			})
-			if err != nil || path == "-" {
+			if err != nil {
 				return err
+			}
+			if summary = summary.addMissingRanges(missing); path == "-" {
+				summary.printMissingRanges(command.ErrOrStderr())
+				return nil
 			}
 			return options.printSummary(command, summary)
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/internal/tools/pointintime"
@@ -27,7 +28,21 @@ type transferSummary struct {
 	RecordCount int64   `json:"record_count"`
 	ByteCount   int64   `json:"byte_count"`
 	Seconds     float64 `json:"seconds"`
-	verb        string
+	// MissingRanges are those that a partial backup or export lacks.
+	MissingRanges []missingRange `json:"missing_ranges,omitempty"`
+	verb          string
+}
+
+type missingRange struct {
+	Start []byte `json:"start_base64"`
+	End   []byte `json:"end_base64"`
+}
+
+func (s transferSummary) addMissingRanges(ranges []keys.Range) transferSummary {
+	for _, span := range ranges {
+		s.MissingRanges = append(s.MissingRanges, missingRange(span))
+	}
+	return s
 }
 
 func (s transferSummary) String() string {
@@ -53,7 +68,7 @@ func runTransfer(command *cobra.Command, verb string, transfer func(*backup.Prog
 	var progress backup.Progress
 	startedAt := time.Now()
 	summarize := func() transferSummary {
-		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), verb}
+		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), nil, verb}
 	}
 	result := make(chan error, 1)
 	go func() { result <- transfer(&progress) }()
@@ -81,7 +96,7 @@ func classifyTransferError(err error) error {
 		return withExitCode(exitUnavailable, err)
 	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch),
 		errors.Is(err, pointintime.ErrNotArchived), errors.Is(err, backup.ErrNeedsForce),
-		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys):
+		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys), errors.Is(err, backup.ErrPartial):
 		return withExitCode(exitConflict, err)
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, objectstore.ErrInvalidLocation):
 		return withExitCode(exitUsage, err)
@@ -90,5 +105,14 @@ func classifyTransferError(err error) error {
 }
 
 func (o *globalOptions) printSummary(command *cobra.Command, summary transferSummary) error {
-	return o.printResult(command, summary, func(output io.Writer) { fmt.Fprintln(output, summary) })
+	return o.printResult(command, summary, func(output io.Writer) {
+		fmt.Fprintln(output, summary)
+		summary.printMissingRanges(output)
+	})
+}
+
+func (s transferSummary) printMissingRanges(output io.Writer) {
+	for _, span := range s.MissingRanges {
+		fmt.Fprintf(output, "missing: keys %v\n", keys.Range(span))
+	}
 }

@@ -22,6 +22,7 @@ cluster to their state in the backup. They reject all requests meanwhile.`
 	isReplacing := flags.Bool("replace", false, "discard the current records of each --prefix")
 	isForced := flags.Bool("force", false, "replace them even if that may undo part of a transaction, or if the backup is another cluster's")
 	command.MarkFlagsMutuallyExclusive("prefix", "verify-only")
+	command.MarkFlagsMutuallyExclusive("prefix", "partial")
 	restoreCluster := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		switch err := encoding.decodeList(*prefixes); {

@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// ErrPartial marks a backup that lacks keys which its reader needs.
+var ErrPartial = errors.New("the backup is partial")
+
+// OmitLostShards returns cluster without the shards that do not serve. Their pieces are empty, and marked as missing.
+// If all serve, it returns cluster itself.
+func OmitLostShards(ctx context.Context, cluster Source) (Source, error) {
+	routes, err := cluster.ListRoutes(ctx, keys.Range{})
+	if err != nil {
+		return nil, err
+	}
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(parallelProbeCount)
+	for index, route := range routes {
+		probes.Go(func() error {
+			err := checkShardIsLost(ctx, cluster, route)
+			if status.Code(err) == codes.FailedPrecondition {
+				routes[index], err = nil, nil
+			}
+			return err
+		})
+	}
+	err = probes.Wait()
+	if routes = slices.DeleteFunc(routes, func(route *pb.Route) bool { return route == nil }); len(routes) == 0 {
+		return cluster, err
+	}
+	return &FilledSource{Source: cluster, LostRoutes: routes}, err
+}
+
+// isOmitted reports whether source has no records for the shard of key.
+func isOmitted(source Source, key []byte) bool {
+	filled, isFilled := source.(*FilledSource)
+	return isFilled && filled.earlier == nil && filled.findLostRoute(key) != nil
+}
+
+// ListMissingRanges returns the keys of which a partial backup holds nothing.
+func (m Manifest) ListMissingRanges() (missing []keys.Range) {
+	for _, piece := range m.Pieces {
+		if piece.IsMissing {
+			missing = append(missing, piece.GetRange())
+		}
+	}
+	return missing
+}
+
+// checkCovers refuses a partial backup that lacks any key of ranges.
+func (m Manifest) checkCovers(ranges ...keys.Range) error {
+	missing := slices.DeleteFunc(m.ListMissingRanges(), func(span keys.Range) bool { return !slices.ContainsFunc(ranges, span.Overlaps) })
+	if len(missing) > 0 {
+		return fmt.Errorf("%w: it lacks keys %v", ErrPartial, missing)
+	}
+	return nil
+}
