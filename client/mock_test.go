@@ -60,6 +60,7 @@ type mockNode struct {
 	// clockError is added to the node's time, which is confirmed unless isTimeUnconfirmed.
 	clockError        atomic.Int64
 	isTimeUnconfirmed atomic.Bool
+	hybridTime        atomic.Int64
 }
 
 // exchange is one attempt as a node received it.
@@ -137,6 +138,7 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
 		batch.ClusterTimeMicros = mockClusterTime.Add(time.Duration(n.clockError.Load())).UnixMicro()
+		batch.HybridTimeMicros = n.hybridTime.Load()
 		if batch.ClusterTimeUnconfirmed = n.isTimeUnconfirmed.Load(); !n.paused.Load() {
 			_ = conn.Send(batch) // The client may have gone.
 		}
@@ -145,6 +147,9 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 	for batch := new(pb.RequestBatch); conn.Receive(batch) == nil; batch = new(pb.RequestBatch) {
 		if n.paused.Load() {
 			continue
+		}
+		if batch.HybridTimeMicros != 0 {
+			n.hybridTime.Store(batch.HybridTimeMicros)
 		}
 		reply := &pb.ResponseBatch{}
 		for _, request := range batch.Requests {

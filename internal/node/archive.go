@@ -17,7 +17,7 @@ const archiveMemoryDivisor = 24
 func (n *Node) newArchiver(clusterID string) *archiver.Archiver {
 	return archiver.New(archiver.Options{
 		Runtime: n.shared.Runtime, Logger: n.shared.Logger, Host: archiverHost{n}, ClusterID: clusterID, OpenStore: n.options.OpenObjectStore,
-		MemoryBytes: n.shared.Budget.Limits.MemoryBytes / archiveMemoryDivisor,
+		MemoryBytes: n.shared.Budget.Limits.MemoryBytes / archiveMemoryDivisor, FileBytes: n.options.ArchiveFileBytes,
 	})
 }
 

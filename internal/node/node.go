@@ -76,6 +76,8 @@ type Options struct {
 	IsMachineRestored func() bool
 	// OpenObjectStore returns the store of an archive, whose methods may block.
 	OpenObjectStore func(location string) (objectstore.Store, error)
+	// ArchiveFileBytes is archiver.Options.FileBytes.
+	ArchiveFileBytes int64
 	// JoinAddresses, if any, need ProbeJoinAddress. That reports whether an address has
 	// answered, and which member of the cluster it is, if any. It must not block.
 	JoinAddresses    []string

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/tools/backup"
@@ -172,4 +173,20 @@ func TestExportReadsRangeOfBackupWithoutCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, string(actual))
 	harness.Run(t, "export", "--as-of", "latest").RequireFailure(t, exitUsage, "--from-backup")
+}
+
+func TestNodeAdoptsClientsHybridTimeWithinBound(t *testing.T) {
+	cluster := startCluster(t, 1)
+	stream, err := pb.NewKVClient(cluster.Admin()).Stream(t.Context())
+	require.NoError(t, err)
+	sentAt := time.Now()
+	require.NoError(t, stream.Send(&pb.RequestBatch{
+		HybridTimeMicros: sentAt.Add(time.Minute).UnixMicro(), Requests: []*pb.Request{{Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}}},
+	}))
+	var batch *pb.ResponseBatch
+	for len(batch.GetResponses()) == 0 {
+		batch, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	require.WithinRange(t, time.UnixMicro(batch.HybridTimeMicros), sentAt, time.Now().Add(maxRestoreError))
 }

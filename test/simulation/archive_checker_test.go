@@ -36,7 +36,9 @@ type archivedCluster struct {
 func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
 	store, configure := &objectstoretest.MemoryStore{}, options.Configure
 	options.InitialVersion, options.Log = ids.MaxClusterVersion, getLogWriter()
+	fileBytes := int64(options.Seed/2%2) * 4 << 10
 	options.Configure = func(options *node.Options) {
+		options.ArchiveFileBytes = fileBytes
 		options.OpenObjectStore = func(string) (objectstore.Store, error) { return store, nil }
 		if options.Config.LogHoldBytes = 1 << 30; configure != nil {
 			configure(options)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -249,4 +251,45 @@ func TestDamagedOrMissingArchiveFileFailsRestore(t *testing.T) {
 		require.NoError(t, objectstore.WriteObject(t.Context(), c.store, file, data))
 	}
 	require.GreaterOrEqual(t, failureCount, 4*6)
+}
+
+func TestRestoreHoldsWholeTransactionsDespiteClockSkew(t *testing.T) {
+	t.Parallel()
+	c := newArchivedCluster(t, Options{Seed: *firstSeed, SplitKeys: [][]byte{[]byte("p04#"), []byte("p08#")}})
+	for index, m := range c.Machines {
+		m.SetClockOffset(time.Duration(index-1) * 90 * time.Millisecond)
+	}
+	c.startArchive(secondsPerDay, secondsPerDay)
+	first := c.Now()
+	c.StartTxnWorkload()
+	c.RunFor(3 * time.Second)
+	last := c.waitUntilArchived()
+	c.Check()
+	c.checkRestores(first, last, 40)
+}
+
+func TestRestoreReplaysRangeDelete(t *testing.T) {
+	t.Parallel()
+	c := newArchivedCluster(t, Options{Seed: *firstSeed, SplitKeys: [][]byte{[]byte("c")}})
+	for _, key := range []string{"a", "b", "c", "d"} {
+		c.putValue(key, "in the base")
+	}
+	c.startArchive(secondsPerDay, secondsPerDay)
+	c.putValue("e", "in the log")
+	c.RunFor(maxRestoreError)
+	before := c.waitUntilArchived()
+	client := c.NewClient()
+	for _, start := range []string{"b", "c"} {
+		request := &pb.Request{DeleteRange: &pb.DeleteRangeRequest{Start: []byte(start), End: []byte("z"), IdempotencyKey: []byte(start)}}
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, client.Execute(request).Outcome)
+	}
+	c.putValue("d", "after the delete")
+	c.waitUntilArchived()
+	for at, expected := range map[ids.Timestamp][]string{before: {"a", "b", "c", "d", "e"}, 0: {"a", "d"}} {
+		restored, err := c.restoreAt(at, keys.Range{})
+		require.NoError(t, err)
+		require.Equal(t, expected, slices.DeleteFunc(slices.Sorted(maps.Keys(restored.Records)), func(key string) bool {
+			return strings.Contains(key, markerInfix)
+		}))
+	}
 }

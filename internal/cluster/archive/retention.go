@@ -34,7 +34,7 @@ func (a *Archive) DeleteExpired(ctx context.Context, runtime env.Runtime, horizo
 		isKept[selection.BaseName], logHorizon = true, min(logHorizon, selection.Time)
 	}
 	for _, directory := range []string{baseDirectory, pieceDirectory} {
-		if err := a.deleteFiles(ctx, runtime, directory, func(file string) (isExpired, more bool) {
+		if _, err := a.deleteFiles(ctx, runtime, directory, func(file string) (isExpired, more bool) {
 			name, ok := parseBaseName(file)
 			isNeeded, isFinished := isKept[name]
 			return ok && !isNeeded && (isFinished || name.Time < horizon.Add(-MaxBaseDuration)), true
@@ -50,20 +50,37 @@ func (a *Archive) deleteSegments(ctx context.Context, runtime env.Runtime, befor
 	for _, directory := range directories {
 		var shard ids.ShardID
 		if _, parseErr := fmt.Sscanf(directory, "%d/", &shard); parseErr == nil && err == nil {
-			err = a.deleteFiles(ctx, runtime, nameShardDirectory(shard), func(file string) (isExpired, more bool) {
-				name, _ := parseSegmentName(shard, file)
-				return name.Time != 0 && name.Time < before, name.Time < before
-			})
+			err = a.deleteShardSegments(ctx, runtime, shard, before)
 		}
 	}
 	return err
 }
 
-func (a *Archive) deleteFiles(ctx context.Context, runtime env.Runtime, directory string, classify func(file string) (isExpired, more bool)) error {
-	var expired []string
-	for file, err := range a.Store.List(ctx, directory, "") {
+func (a *Archive) deleteShardSegments(ctx context.Context, runtime env.Runtime, shard ids.ShardID, before ids.Timestamp) error {
+	directories, err := a.listGroups(ctx, shard, 0)
+	for _, directory := range directories {
+		isEmpty, err := a.deleteFiles(ctx, runtime, directory, func(file string) (isExpired, more bool) {
+			name, _ := parseSegmentName(shard, directory, file)
+			return name.Time != 0 && name.Time < before, name.Time < before
+		})
+		if err == nil && isEmpty && directory != directories[len(directories)-1] { // An upload may just have created the last.
+			err = a.Store.Delete(ctx, directory)
+		}
 		if err != nil {
 			return err
+		}
+	}
+	return err
+}
+
+func (a *Archive) deleteFiles(
+	ctx context.Context, runtime env.Runtime, directory string, classify func(file string) (isExpired, more bool),
+) (isEmpty bool, _ error) {
+	var expired []string
+	fileCount := 0
+	for file, err := range a.Store.List(ctx, directory, "") {
+		if fileCount++; err != nil {
+			return false, err
 		}
 		isExpired, more := classify(file)
 		if !more {
@@ -72,5 +89,5 @@ func (a *Archive) deleteFiles(ctx context.Context, runtime env.Runtime, director
 			expired = append(expired, directory+file)
 		}
 	}
-	return runtime.RunParallel(len(expired), func(index int) error { return a.Store.Delete(ctx, expired[index]) })
+	return fileCount == len(expired), runtime.RunParallel(len(expired), func(index int) error { return a.Store.Delete(ctx, expired[index]) })
 }

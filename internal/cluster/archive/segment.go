@@ -5,16 +5,23 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
-const logDirectory = "log/"
+const (
+	logDirectory = "log/"
+	// A directory has the segments that end within groupEntryCount entries, because a file system can only list all of its files.
+	groupEntryCount = 1_000_000
+)
 
 // SegmentName identifies the file of a shard's entries (After, Through].
 type SegmentName struct {
@@ -26,23 +33,24 @@ type SegmentName struct {
 
 func nameShardDirectory(shard ids.ShardID) string { return fmt.Sprintf("%s%d/", logDirectory, shard) }
 
+func nameGroup(through ids.Index) string { return fmt.Sprintf("%014d", through/groupEntryCount) }
+
 // String sorts a shard's segments by Through.
 func (n SegmentName) String() string {
-	return fmt.Sprintf("%s%020d-%d-%d.segment", nameShardDirectory(n.Shard), n.Through, n.After, int64(n.Time))
+	return fmt.Sprintf("%s%s/%020d-%d-%d.segment", nameShardDirectory(n.Shard), nameGroup(n.Through), n.Through, n.After, int64(n.Time))
 }
 
 // parseSegmentName also fills in the name for a temporary file, which is not exact.
-func parseSegmentName(shard ids.ShardID, file string) (name SegmentName, isExact bool) {
+func parseSegmentName(shard ids.ShardID, directory, file string) (name SegmentName, isExact bool) {
 	name.Shard = shard
 	_, _ = fmt.Sscanf(file, "%d-%d-%d", &name.Through, &name.After, &name.Time) // The comparison finds any failure.
-	return name, name.String() == nameShardDirectory(shard)+file && name.After < name.Through
+	return name, name.String() == directory+file && name.After < name.Through
 }
 
 // Segment is a decoded statepb.ArchiveSegment.
 type Segment struct {
-	Commands  []statemachine.Command
-	Children  []*pb.Shard
-	ByteCount int
+	Commands []statemachine.Command
+	Children []*pb.Shard
 }
 
 // WriteSegment uploads at least one committed entry. children must be set if the last is a cutover.
@@ -84,7 +92,7 @@ func (a *Archive) decodeSegment(name SegmentName, data []byte) (*Segment, error)
 		return nil, newCorruptionError(name.String(), fmt.Sprintf("it holds %d entries after index %d of shard %d of cluster %.100q",
 			len(stored.Entries), stored.AfterIndex, stored.ShardId, stored.ClusterId))
 	}
-	segment := &Segment{Children: stored.Children, ByteCount: len(data), Commands: make([]statemachine.Command, len(stored.Entries))}
+	segment := &Segment{Children: stored.Children, Commands: make([]statemachine.Command, len(stored.Entries))}
 	for position, entry := range stored.Entries {
 		logged := &raftpb.Entry{Term: &entry.Term, Index: new(stored.AfterIndex + uint64(position) + 1), Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data}
 		var err error
@@ -108,19 +116,34 @@ type Chain struct {
 // ListChain follows shard's log from after, to its first missing entry or to the first segment that ends later than until.
 func (a *Archive) ListChain(ctx context.Context, shard ids.ShardID, after ids.Index, until ids.Timestamp) (Chain, error) {
 	chain := Chain{Through: after}
-	for file, err := range a.Store.List(ctx, nameShardDirectory(shard), fmt.Sprintf("%020d", after+1)) {
-		if err != nil {
-			return chain, err
-		}
-		if name, isExact := parseSegmentName(shard, file); isExact && name.After > chain.Through {
-			chain.AfterGap = cmp.Or(chain.AfterGap, &name)
-		} else if isExact {
-			if chain.addSegment(name); chain.Time > until {
-				break
+	directories, err := a.listGroups(ctx, shard, after+1)
+	for _, directory := range directories {
+		for file, err := range a.Store.List(ctx, directory, fmt.Sprintf("%020d", after+1)) {
+			if err != nil {
+				return chain, err
+			}
+			if name, isExact := parseSegmentName(shard, directory, file); isExact && name.After > chain.Through {
+				chain.AfterGap = cmp.Or(chain.AfterGap, &name)
+			} else if isExact {
+				if chain.addSegment(name); chain.Time > until {
+					return chain, nil
+				}
 			}
 		}
 	}
-	return chain, nil
+	return chain, err
+}
+
+// listGroups returns, in order, the directories that may have segments that end at minThrough or later.
+func (a *Archive) listGroups(ctx context.Context, shard ids.ShardID, minThrough ids.Index) (directories []string, _ error) {
+	names, err := objectstore.ListNames(ctx, a.Store, nameShardDirectory(shard), "")
+	for _, name := range names {
+		if strings.HasSuffix(name, "/") && name > nameGroup(minThrough) {
+			directories = append(directories, nameShardDirectory(shard)+name)
+		}
+	}
+	slices.Sort(directories)
+	return directories, err
 }
 
 func (c *Chain) addSegment(name SegmentName) {

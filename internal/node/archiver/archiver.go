@@ -85,6 +85,8 @@ type Options struct {
 	OpenStore func(location string) (objectstore.Store, error)
 	// MemoryBytes bounds the segments of all running uploads.
 	MemoryBytes int64
+	// FileBytes, if set, is the size at which a piece or a segment ends.
+	FileBytes int64
 }
 
 // Archiver is safe for concurrent use.
@@ -141,6 +143,7 @@ type shardTask struct {
 
 // New returns an Archiver that does nothing between calls of Tick, unless an archive runs.
 func New(options Options) *Archiver {
+	options.FileBytes = cmp.Or(options.FileBytes, pieceBytes)
 	return &Archiver{Options: options, yielder: options.Runtime.NewYielder()}
 }
 
@@ -297,7 +300,7 @@ func (a *Archiver) startStepLocked(s *session, task *shardTask) {
 	s.uploadCount++
 	current := &step{
 		uploader: task.uploader, Log: task.log, archive: s.archive, logger: a.Logger, now: a.Runtime.Elapsed(),
-		maxSegmentBytes: min(a.MemoryBytes/(2*maxUploadCount), maxSegmentBytes),
+		maxSegmentBytes: min(a.MemoryBytes/(2*maxUploadCount), maxSegmentBytes, a.FileBytes),
 	}
 	a.runTaskLocked(s, &task.schedule, uploadTimeout, current.run, func(error) {
 		task.uploader = current.uploader

@@ -89,7 +89,7 @@ func (a *Archiver) uploadBaseLocked(s *session, task *shardTask, opened *archive
 	}
 	a.runTaskLocked(s, &s.base, archive.MaxBaseDuration/2, func(ctx context.Context) error {
 		defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
-		writer := &piece.Writer{Store: opened.Store, Reader: reader, MaxBytes: pieceBytes, Yielder: a.yielder, ReportProgress: reportProgress}
+		writer := &piece.Writer{Store: opened.Store, Reader: reader, MaxBytes: int(a.FileBytes), Yielder: a.yielder, ReportProgress: reportProgress}
 		err := a.writePieces(snapshotContext, writer, base)
 		if err == nil {
 			err = opened.WriteBase(ctx, base)

@@ -77,6 +77,21 @@ func prepareArchive(ctx context.Context, target *target, nodes Nodes, cluster *p
 	return archive.Create(ctx, target, cluster.ClusterId)
 }
 
+// StopArchive first gives a working archive the time to reach the present. It returns the latest time known to be restorable, or nil.
+func StopArchive(ctx context.Context, admin *adminclient.Client) (through *time.Time, err error) {
+	const catchUpTimeout = 10 * time.Second
+	calledAt := time.Now()
+	err = adminclient.Poll(ctx, func() (bool, error) {
+		current, err := GetArchiveStatus(ctx, admin)
+		through = current.RestorableThrough
+		return !current.IsRunning || through != nil && through.After(calledAt) || time.Since(calledAt) > catchUpTimeout, err
+	})
+	if err == nil {
+		_, err = admin.SetArchive(ctx, &pb.SetArchiveRequest{})
+	}
+	return through, err
+}
+
 func visitLiveNodes(cluster *pb.GetClusterResponse, visit func(*pb.Node) error) error {
 	var group errgroup.Group
 	group.SetLimit(parallelNodeCount)

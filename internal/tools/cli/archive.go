@@ -90,11 +90,14 @@ func newArchiveStopCommand(options *globalOptions) *cobra.Command {
 		Short: "Stop the continuous backup, and keep its files",
 		Args:  cobra.NoArgs,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
-			if _, err := admin.SetArchive(command.Context(), &pb.SetArchiveRequest{}); err != nil {
+			through, err := backup.StopArchive(command.Context(), admin)
+			if err != nil {
 				return err
 			}
-			return options.printResult(command, map[string]bool{"running": false}, func(output io.Writer) {
-				fmt.Fprintln(output, "The archive is stopped. Its files stay, and lack the last few seconds.")
+			return options.printResult(command, map[string]any{"running": false, "restorable_through": through}, func(output io.Writer) {
+				if fmt.Fprintln(output, "The archive is stopped. Its files stay."); through != nil {
+					printRow(output, "Restorable through:", through.Format(time.RFC3339Nano))
+				}
 			})
 		}),
 	}

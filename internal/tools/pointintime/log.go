@@ -190,21 +190,27 @@ func (t *traversal) visitCommands(at *position, commands []statemachine.Command)
 }
 
 // findLatestTime returns the latest time that the logs of all of ranges have passed.
+// An earlier time can need an earlier base, whose log may not have reached the later one yet.
 func (r *reader) findLatestTime(ctx context.Context, ranges keys.RangeSet) (ids.Timestamp, error) {
-	selections, err := r.selectBases(ctx, ranges, endOfTime)
-	if err != nil {
-		return 0, err
-	}
 	var mutex sync.Mutex
-	end := endOfTime
-	search := &traversal{reader: r, from: endOfTime, until: endOfTime, visitEnd: func(_ context.Context, last position) error {
+	latest := endOfTime - 1
+	search := &traversal{reader: r, from: endOfTime, visitEnd: func(_ context.Context, last position) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		end = min(end, last.time)
+		latest = min(latest, last.time-1)
 		return nil
 	}}
-	err = visitInParallel(ctx, selections, search.traverseFromBase)
-	return end - 1, err
+	for search.until != latest {
+		search.until = latest
+		selections, err := r.selectBases(ctx, ranges, latest)
+		if err == nil {
+			err = visitInParallel(ctx, selections, search.traverseFromBase)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return latest, nil
 }
 
 func visitInParallel(ctx context.Context, selections []archive.Selection, visit func(context.Context, archive.Selection) error) error {
