@@ -33,13 +33,39 @@ Three nodes of 2 GiB, 16 shards, 1.6 GiB of rows on each node, and automation fr
 
 In the second, the log reached 1.8 GiB, no hold was dropped, no write failed, and the log was back at 0.5 GiB three minutes after the return. The catch-up took p99 from about 20 ms to 671 ms on those cores. That run has a tenth of Finchline's write rate, because the disk had no room for more.
 
-## Cost
+At Finchline's full rate, a node's 16 replicas take 32,000 writes/s, and 30 minutes of 64-byte values are about 9 GB. The disk had no room for stores of that size,
+so one run wrote the same bytes in less time, with a build whose holds assumed stores of 25 GiB. Three nodes of 4 GiB and the load shared six cores, and one node was on tmpfs.
 
-A start replays the whole log. A node that held those 1.8 GiB served again after 5.6 s. `BenchmarkOpen` replays 450 MB/s of small entries from the page cache, half of that time in decoding and allocation. So 18 GB take 40 s or more, in which a shard that also lacks the absent member has no majority. That is why holds stop at 48 GiB.
+| Downtime | Load | Log | Snapshots | Current after | p99 before; during the catch-up |
+|---|---|---|---|---|---|
+| 4.6 minutes | 32,000 writes/s of 1 KiB, and of 64 bytes after the return | 8.5 GiB | none | 15 s | 17 to 23 ms; 57 to 74 ms |
+
+No write failed. That run has a seventh of the writes of 30 minutes, so it does not test the limit of the index's memory.
+
+## A start without the retained segments
+
+A start replayed the whole log. A node that held 1.8 GiB served again after 5.6 s, so 18 GB would have taken 40 s or more, in which a shard that also lacks the absent member has no majority.
+
+| Option | Result |
+|---|---|
+| Serve first, and replay the old segments in the background | Not built. The log would seem truncated meanwhile, which drops holds and fails watches |
+| Save the live index from memory, and rely on a later checkpoint | Not built. It needs no read, but omits replaced entries. A later segment then shows a gap, at which a replay drops live entries |
+| Load a segment's locations at its first use | Not built. It would make the time constant, but `BytesAfter` and `GetEntryChecksum` would do I/O under the group's lock |
+| **An index file with the segment's own effect on a replay** | Kept. A replay builds the same summary from any other segment, so there is one way to apply both. It costs one paced read of each held segment |
+
+| `BenchmarkOpen`: a million entries of 250 bytes, on a busy machine | ms |
+|---|---|
+| From the segments | 555, 427, 416 |
+| From the index files | 21, 15, 14 |
+
+So the time still grows, by about 15 ms for each million retained entries: under a second for 30 minutes even if each write is an entry. In the run above, a node that held the 8.5 GiB
+was killed, and its shards took a write 1.5 s later, election included. Its index files had 18 MiB, and were in the page cache. Each costs two small reads otherwise.
+
+An index file is only a cache, bound to its segment's size and first batch header, because 7502f6a shrinks segments without knowing of it. It also records the shrink, so a restart no longer sorts every segment again.
+Damage in an indexed segment is found by the first read of the entry. That stops the node as before, and deletes the index file, so the next start refuses the log instead of failing again later.
 
 ## Remaining
 
-- A start should not read old segments. A shrink could write each shard's packed blocks and final state beside the segment. Damage in held entries would then be found only when they are read, and must drop the hold, not stop the node.
-- The 30-minute run at Finchline's full rate, and a catch-up that yields to foreground writes.
+- Damage in entries that are only held should drop the hold, not stop the node.
+- A catch-up triples p99 on shared cores, because it does not yield to foreground writes.
 - A parent retires 5 minutes after its split, so a node that is away for longer gets snapshots of that shard's children.
-- The archive of continuous backup needs a `retention.Kind` of its own.
