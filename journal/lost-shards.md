@@ -24,14 +24,23 @@ replica after an interruption. Since every live node must answer anyway, each st
 The fence also covers the lost shard's own survivors. By reasoning alone they cannot commit, but that depends on which changes of members each knows to be committed.
 With the fence, a wrong verdict of "lost" costs no acknowledged write.
 
-## What surprised us
+## Traps
 
-- **The collector deleted the last copy.** A parent that had missed its cutover retired five minutes after the directory listed its children, even if their other members were gone. It now stays while they have no live majority.
+The simulation found the last. The others came from reading the code, and each has a scenario.
+
+- **The collector would delete the last copy.** A parent that had missed its cutover retired five minutes after the directory listed its children, even if their other members were gone. It now stays while they have no live majority.
 - **The directory can list a live majority that cannot elect**, if only the lost nodes knew that joint consensus had ended. So the survivors' own descriptors count too.
 - **Ignoring a retired node is not enough.** Two that restart without a reboot form the old majority. A peer therefore answers their first message with a notice, and they exit about 3 ms after their start, before an election. After a reboot they wait for the survivor in any case. Nothing can stop two paused nodes that resume together, so the command refuses an address that accepts connections and does not answer.
-- **A recovered shard did not survive a restart unaided.** A sole voter waits for every `--join` address, and those name the lost nodes.
-- **A write ID does not protect a transaction whose home is lost.** Any other write loses its effects with its result. A transaction keeps those in other shards, so a retry incremented twice. Such a retry now ends as unknown.
+- **A recovered shard would not restart unaided.** A sole voter waits for every `--join` address, and those name the lost nodes.
+- **A write ID does not protect a transaction whose home is lost.** Any other write loses its effects with its result. A transaction keeps those in other shards, so a retry would increment twice. Such a retry now ends as unknown.
 - **Watches took 30 s to fail**, because a cursor names the lost nodes, which counted as "may answer later".
+
+A first version asked the system shard once. In 6 of 240 simulated runs with power losses, its rebooted sole voter needed longer than that call's 4 s, so the call is repeated.
+
+## Cost
+
+For a shard of 1.1 GiB that had just taken 30,000 writes/s for 12 s, the command and a first write took 0.7, 1.0 and 1.0 s on tmpfs. For small shards it takes about 0.1 s.
+The rest of the outage is the required silence. Shards of 25 GB were not measured.
 
 ## Transactions
 
