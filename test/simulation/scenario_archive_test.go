@@ -255,9 +255,13 @@ func TestDamagedOrMissingArchiveFileFailsRestore(t *testing.T) {
 
 func TestRestoreHoldsWholeTransactionsDespiteClockSkew(t *testing.T) {
 	t.Parallel()
-	c := newArchivedCluster(t, Options{Seed: *firstSeed, SplitKeys: [][]byte{[]byte("p04#"), []byte("p08#")}})
-	for index, m := range c.Machines {
-		m.SetClockOffset(time.Duration(index-1) * 90 * time.Millisecond)
+	c := newArchivedCluster(t, Options{Seed: *firstSeed, NodeCount: 9, SplitKeys: [][]byte{[]byte("p07#")}})
+	// The shards share no node, so only requests and responses relate their times.
+	for key, offset := range map[string]time.Duration{"p01#": 90 * time.Millisecond, "p08#": -90 * time.Millisecond} {
+		for _, member := range c.FindRoute(key).Shard.Replicas {
+			require.Zero(t, c.FindMachine(member.NodeID()).clockOffset)
+			c.FindMachine(member.NodeID()).SetClockOffset(offset)
+		}
 	}
 	c.startArchive(secondsPerDay, secondsPerDay)
 	first := c.Now()

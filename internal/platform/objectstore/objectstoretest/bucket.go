@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"net/netip"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,6 +52,9 @@ func NewLocation(t testing.TB) string {
 		if exists, _ := client.BucketExists(t.Context(), bucketName); !exists {
 			assert.NoError(collector, client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}))
 		}
-	}, time.Minute, 100*time.Millisecond)
+		// A new server has buckets some seconds before it can store data.
+		_, err := client.PutObject(t.Context(), bucketName, "probe", strings.NewReader("."), 1, minio.PutObjectOptions{})
+		assert.NoError(collector, err)
+	}, 2*time.Minute, 100*time.Millisecond)
 	return "s3://" + bucketName + "/" + rand.Text()
 }
