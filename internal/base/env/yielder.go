@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/singleflight"
 )
@@ -58,6 +59,7 @@ var (
 	networkPolls singleflight.Group
 	// Only the current call of networkPolls uses the pipe.
 	pipeReader, pipeWriter *os.File
+	writerDescriptor       uintptr
 )
 
 // waitForNetworkPoll parks on a pipe that it has just made readable, so the next poll resumes it.
@@ -66,17 +68,23 @@ func waitForNetworkPoll() (err error) {
 		if pipeReader, pipeWriter, err = os.Pipe(); err != nil {
 			return err
 		}
+		writerDescriptor = pipeWriter.Fd()
 	}
 	reader, _ := pipeReader.SyscallConn() // Fails only for a nil file.
-	var token [1]byte
 	isWritten := false
 	return reader.Read(func(descriptor uintptr) (isDone bool) {
 		if isWritten {
-			_, _ = syscall.Read(int(descriptor), token[:]) // The pipe holds the token.
+			transferToken(syscall.SYS_READ, descriptor)
 			return true
 		}
-		_, err := pipeWriter.Write(token[:])
-		isWritten = true
-		return err != nil
+		isWritten = transferToken(syscall.SYS_WRITE, writerDescriptor)
+		return !isWritten
 	})
+}
+
+// transferToken never blocks. An ordinary system call would wake the runtime's monitor thread.
+func transferToken(trap, descriptor uintptr) (ok bool) {
+	var token byte
+	_, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&token)), 1)
+	return errno == 0
 }

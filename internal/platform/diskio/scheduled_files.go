@@ -4,39 +4,9 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// logWriter times each batch of the log, from its WriteAt to the end of its SyncData.
-type logWriter struct {
-	vfs.File
-	limiter    *limiter
-	isInBatch  bool
-	batchStart time.Duration
-}
-
-func (f *logWriter) Write(data []byte) (int, error) {
-	f.limiter.admitAtOnce(len(data), true)
-	return f.File.Write(data)
-}
-
-func (f *logWriter) WriteAt(data []byte, offset int64) (int, error) {
-	if !f.isInBatch {
-		f.isInBatch, f.batchStart = true, f.limiter.beginForeground()
-	}
-	f.limiter.admitAtOnce(len(data), true)
-	return f.File.WriteAt(data, offset)
-}
-
-func (f *logWriter) SyncData() error {
-	if f.isInBatch {
-		f.isInBatch = false
-		defer f.limiter.endForeground(f.batchStart)
-	}
-	return f.File.SyncData()
-}
 
 // backgroundWriter appends in pieces, and sends each to the disk once the one before has arrived.
 type backgroundWriter struct {

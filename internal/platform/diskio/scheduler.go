@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/env"
 )
 
 // The category with which a file is created selects the priority of its writes.
@@ -148,7 +150,7 @@ func (s *Scheduler) wrapWriter(file vfs.File, category vfs.DiskWriteCategory, er
 	case err != nil:
 		return nil, err
 	case category == LogCategory:
-		return &logWriter{File: file, limiter: s.writes}, nil
+		return &logWriter{File: file, limiter: s.writes, hasIdleCore: env.HasIdleCore}, nil
 	default:
 		return &backgroundWriter{File: file, limiter: s.writes, category: category}, nil
 	}
