@@ -13,11 +13,14 @@ package credit
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -37,6 +40,9 @@ const (
 	maxGrowthFactor = 2
 	// maxWeight bounds the factor by which the wait at a sender raises its share.
 	maxWeight = 3
+	// A shard is quiet if the node's busiest has quietDivisor times as much in flight. The queue is not of its
+	// making, so its credits may grow by quietGrowthFactor whatever the latency.
+	quietDivisor, quietGrowthFactor = 4, 1.5
 	// shareInterval is the period at which the reserve is divided again.
 	shareInterval = 50 * time.Millisecond
 )
@@ -74,6 +80,9 @@ type Budget struct {
 	// demands has the maxima of each source since the last division.
 	demands   map[Source]demand
 	shareCost int
+	// shardCosts has the decaying maximum of what each shard has in flight, of which busiestCost is the highest.
+	shardCosts  map[ids.ShardID]int
+	busiestCost int
 	// meanWait weights each source's wait by itself, so that those without a backlog do not count.
 	meanWait, divisionTime time.Duration
 }
@@ -97,7 +106,11 @@ func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	previous := b.demands[sample.Source]
 	b.demands[sample.Source] = demand{max(previous.cost, sample.InFlightCost, 1), max(previous.wait, sample.SenderWait)}
 	if now-b.divisionTime >= shareInterval {
+		b.updateShardCosts(now - b.divisionTime)
 		b.divideReserve(now)
+	}
+	if quietDivisor*max(b.shardCosts[sample.Source.Shard], sample.InFlightCost) < b.busiestCost {
+		factor = max(factor, sample.ServedShare*quietGrowthFactor)
 	}
 	// With equal credits, the whole backlog of a mild overload would gather at the busiest sender.
 	// The factor compounds in each round trip, so only a root of the weight applies to it.
@@ -111,6 +124,20 @@ func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 		return max(cost, int(sample.ServedShare*burstCost))
 	}
 	return cost
+}
+
+// updateShardCosts remembers a shard for several round trips, because an interval may see few of its replies.
+func (b *Budget) updateShardCosts(age time.Duration) {
+	costs := make(map[ids.ShardID]int, len(b.shardCosts))
+	for source, next := range b.demands {
+		costs[source.Shard] += next.cost
+	}
+	for shard, cost := range b.shardCosts {
+		if decayed := int(float64(cost) * signals.GetDecayFactor(age, 2*maxReserveDelay)); decayed > costs[shard] {
+			costs[shard] = decayed
+		}
+	}
+	b.shardCosts, b.busiestCost = costs, slices.Max(slices.Collect(maps.Values(costs)))
 }
 
 // divideReserve takes one step towards max-min fairness: what light sources do not use goes to the others.

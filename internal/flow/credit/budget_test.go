@@ -80,3 +80,22 @@ func TestShortTimeoutLowersCredit(t *testing.T) {
 	sample.Timeout = 180 * time.Millisecond
 	require.Equal(t, 3000+reserveCost, new(Budget).GrantCredit(sample, 0))
 }
+
+// A saturated core's rounds count for less than they take, so every flow's latency exceeds the target.
+func TestQuietShardKeepsItsRateBesideAnOverloadedOne(t *testing.T) {
+	const latency, senderCount, neededCost = 200 * time.Millisecond, 17, 200
+	var budget Budget
+	sample := Sample{ServedShare: 1, Residence: latency, RoundDuration: 20 * time.Millisecond, SenderWait: time.Second}
+	quietCost := burstCost
+	for now := time.Duration(0); now < 10*latency; now += latency {
+		for sender := range ids.NodeID(senderCount) {
+			sample.Source, sample.InFlightCost = Source{Sender: sender, Shard: 2}, 300
+			budget.GrantCredit(sample, now)
+		}
+		sample.Source, sample.InFlightCost = Source{Shard: 3}, min(quietCost, neededCost)
+		quietCost = budget.GrantCredit(sample, now)
+	}
+	require.GreaterOrEqual(t, quietCost, neededCost)
+	sample.InFlightCost = 2000
+	require.Less(t, budget.GrantCredit(sample, 10*latency), 2000, "the shard is no longer quiet")
+}
