@@ -19,6 +19,10 @@ const (
 	toleratedSkew         = 1.15
 	// A saturated node serves about its capacity, so only demand of minUnmetDemandRatio times that is a growing backlog.
 	minUnmetDemandRatio = 1.05
+	// A shard is hot if it takes minHotShare of its leader's capacity.
+	minHotShare = 0.1
+	// A node at maxDrainingUtilization of its capacity can work off a backlog.
+	maxDrainingUtilization = 0.8
 	// After a relief action, the target's work stays below this share of the source's work before it.
 	maxTargetShare = 0.9
 	// A relief action sheds at least this share of the source's work.
@@ -82,10 +86,29 @@ func (p *planner) relieve() {
 func (r *reliefRound) shedReplicas(nodes []*node, onlyLeaders bool) {
 	for len(nodes) > 0 && r.hasBudget() {
 		from := slices.MaxFunc(nodes, func(a, b *node) int { return cmp.Compare(r.getExcess(a), r.getExcess(b)) })
-		if r.getExcess(from) <= 1 || !r.shedReplica(from, onlyLeaders) {
+		if r.getExcess(from) <= 1 || !onlyLeaders && r.awaitsLeaderMoves(from) || !r.shedReplica(from, onlyLeaders) {
 			nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == from })
 		}
 	}
+}
+
+// awaitsLeaderMoves reports whether a node that lacks cores still leads shards that should leave, after which it has
+// headroom. A follower's move takes a third of the work for the same bytes, and would compete with theirs.
+func (r *reliefRound) awaitsLeaderMoves(n *node) bool {
+	if n.overload.resource != pb.Resource_RESOURCE_CPU {
+		return false
+	}
+	remainingCost, leadsHotShard := n.work[requestCost], false
+	for _, s := range n.shards {
+		switch cost := s.leaderWork[requestCost]; {
+		case s.Leader != n.getID() || s.pinned || cost < minHotShare*n.overload.capacity:
+		case s.leader != n:
+			leadsHotShard = true
+		case r.findTarget(s, n, n) != nil:
+			remainingCost, leadsHotShard = remainingCost-cost, true
+		}
+	}
+	return leadsHotShard && remainingCost <= maxDrainingUtilization*n.overload.capacity
 }
 
 func (p *planner) newReliefRound() *reliefRound {

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -424,4 +425,20 @@ func TestUnmetDemandReplacesASilentVoterBeforeItsTimeout(t *testing.T) {
 		require.Less(t, m.getPeakDemand(), 1.0)
 		require.True(t, !expectsMoves || actions[0].From == 3, "the first action does not replace the silent voter")
 	}
+}
+
+func TestFollowersStayUntilTheLeadersHaveLeft(t *testing.T) {
+	m := newModel(18)
+	m.snapshotBytesPerSecond = 64 << 20
+	m.addShard(170_000, 1, 2, 3)
+	for range time.Minute / roundInterval {
+		before := m.observe()
+		for _, action := range m.run(t, roundInterval) {
+			leads := func(s Shard) bool { return s.Leader == action.From }
+			if action.Kind == MoveReplica && action.Reason == ReasonCPU && slices.ContainsFunc(m.Shards, leads) {
+				require.True(t, leads(*before.findShard(action.Shard)), action)
+			}
+		}
+	}
+	require.Less(t, m.getPeakDemand(), 0.5)
 }
