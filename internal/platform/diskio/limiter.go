@@ -181,13 +181,22 @@ func (l *limiter) getLargePieceBytes() int {
 	return unpacedPieceCount * pieceBytes
 }
 
-// admitPiece waits until byteCount may be transferred in the background. The piece
-// queues turnCount times, and each turn pays for an equal part of it.
-func (l *limiter) admitPiece(byteCount, turnCount int) {
+func (l *limiter) yieldDisk() {
 	for l.shouldYield() {
 		time.Sleep(bookingDuration)
 	}
+}
+
+// admitPiece is bookPiece, after the requests have had the disk and the cores.
+func (l *limiter) admitPiece(byteCount, turnCount int) {
+	l.yieldDisk()
 	l.yielder.Yield()
+	l.bookPiece(byteCount, turnCount)
+}
+
+// bookPiece waits until byteCount may be transferred in the background. The piece
+// queues turnCount times, and each turn pays for an equal part of it.
+func (l *limiter) bookPiece(byteCount, turnCount int) {
 	for ; turnCount > 0; turnCount-- {
 		turnBytes := byteCount / turnCount
 		byteCount -= turnBytes

@@ -34,11 +34,15 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 	}
 	for count < len(data) && err == nil {
 		pieceBytes := f.limiter.getPieceBytes()
-		if f.category == IdleCategory {
+		if f.category == IdleCategory || f.category == UrgentCategory {
 			pieceBytes = f.limiter.getLargePieceBytes()
 		}
 		piece := data[count:min(count+pieceBytes, len(data))]
-		f.limiter.admitPiece(len(piece), f.getTurnCount())
+		if f.category == UrgentCategory {
+			f.limiter.bookPiece(len(piece), 1)
+		} else {
+			f.limiter.admitPiece(len(piece), f.getTurnCount())
+		}
 		var pieceCount int
 		pieceCount, err = f.File.Write(piece)
 		count += pieceCount

@@ -18,6 +18,8 @@ const (
 	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	// IdleCategory marks a file that is written while the node serves hardly any request.
 	IdleCategory vfs.DiskWriteCategory = "idle"
+	// UrgentCategory marks a file that a backlog of requests waits for. Only the bandwidth delays it.
+	UrgentCategory vfs.DiskWriteCategory = "urgent"
 
 	manifestCategory vfs.DiskWriteCategory = "pebble-manifest"
 )

@@ -38,7 +38,8 @@ func (f *sequentialReader) readAligned(buffer []byte, offset int64) (count int, 
 		}
 		var partCount int
 		if f.hasMissed {
-			f.limiter.admitPiece(len(part), 1)
+			f.limiter.yieldDisk() // readDirect itself yields the core.
+			f.limiter.bookPiece(len(part), 1)
 			partCount, err = readDirect(f.File, part, start)
 		} else if isCached, _ := readCached(f.File, part, start); isCached {
 			partCount = len(part)

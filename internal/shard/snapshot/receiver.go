@@ -298,7 +298,9 @@ func (r *receiver) writeChunk(chunk *peerpb.SnapshotChunk) error {
 	if offset == 0 {
 		digest = fileDigest{}
 		category := vfs.WriteCategoryUnspecified
-		if r.pacer.isUnlimited {
+		if r.isUrgent() {
+			category = diskio.UrgentCategory
+		} else if r.pacer.isUnlimited {
 			category = diskio.IdleCategory
 		}
 		file, err := r.FS.Create(r.FS.PathJoin(r.getDirectory(), described.Name), category)

@@ -17,7 +17,7 @@ import (
 const (
 	// rereadBytes at a time keep the disk busy.
 	rereadBytes = 8 * chunkBytes
-	// Nothing overlaps the rereading, so idle nodes take idleRereadCount files at once.
+	// Nothing overlaps the rereading, so idle nodes and urgent moves take idleRereadCount files at once.
 	idleRereadCount = 4
 )
 
@@ -43,7 +43,7 @@ func (r *receiver) rereadAndInstall(names []string) error {
 		return r.install()
 	}
 	batch := names[:1]
-	if r.pacer.isUnlimited {
+	if r.pacer.isUnlimited || r.isUrgent() {
 		batch = names[:min(idleRereadCount, len(names))]
 	}
 	r.runStep(func(done func(error)) {

@@ -96,7 +96,7 @@ func (s *sender) continueStream() {
 // runStreamSteps calls step on the node's stepQueue until it is done, and then finish on the transfer's queue.
 func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish func()) {
 	s.runStep(func(done func(error)) {
-		s.manager.steps.submit(job{s.startTime, func() (hasMore bool) {
+		s.manager.steps.submit(job{s.startTime, s.isUrgent(), func() (hasMore bool) {
 			isDone, err := step()
 			if hasMore = !isDone && err == nil; !hasMore {
 				done(err)

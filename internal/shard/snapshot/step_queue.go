@@ -29,7 +29,9 @@ type stepQueue struct {
 // job prepares or reads a part of the stream that was offered at startTime.
 type job struct {
 	startTime time.Duration
-	runStep   func() (hasMore bool)
+	// isUrgent skips the requests' turn. Each step still waits behind the tasks that are ready.
+	isUrgent bool
+	runStep  func() (hasMore bool)
 }
 
 func (q *stepQueue) submit(next job) {
@@ -43,11 +45,13 @@ func (q *stepQueue) submit(next job) {
 }
 
 func (q *stepQueue) runNextStep() {
-	q.yielder.YieldAfter(turnDuration)
 	q.mu.Lock()
 	next := q.jobs[0]
 	q.jobs = slices.Delete(q.jobs, 0, 1)
 	q.mu.Unlock()
+	if !next.isUrgent {
+		q.yielder.YieldAfter(turnDuration)
+	}
 	if next.runStep() {
 		q.submit(next)
 	}
