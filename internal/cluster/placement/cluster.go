@@ -72,6 +72,8 @@ type Node struct {
 	// isAvoided means that a recent move to the node failed.
 	isAvoided         bool
 	hasFailedTransfer bool
+	// hasSnapshotLoad means that its signals still include the work of a snapshot.
+	hasSnapshotLoad bool
 	// isLagging means that it has long been behind in every busy shard that it follows.
 	isLagging bool
 	// isInCutover means that its work is not known, because a shard has split, and not all children have reported.

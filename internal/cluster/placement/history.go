@@ -94,6 +94,7 @@ func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 	for id, history := range c.nodes {
 		if n := cluster.findNode(id); n != nil {
 			n.isAvoided, n.hasFailedTransfer = history.replicaAvoidance.isActive(now, n), history.leaderAvoidance.isActive(now, n)
+			n.hasSnapshotLoad = now < history.snapshotUntil
 		}
 	}
 	c.updateLag(now, cluster)

@@ -154,6 +154,11 @@ func (n *node) canTakeWork() bool {
 		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
 }
 
+// canTakeLeader ignores the signals of a node that has just received a snapshot, if from cannot wait for them to settle.
+func (n *node) canTakeLeader(from *node) bool {
+	return n.canTakeWork() || n.hasSnapshotLoad && n.overload == nil && from.hasUnmetDemand()
+}
+
 // compareTargets ranks nodes by the work of their machines, whose cores and disk they share.
 func (d dimension) compareTargets(a, b *node) int {
 	return cmp.Or(cmp.Compare(a.machine.getMeanWork(d), b.machine.getMeanWork(d)), cmp.Compare(a.work[d], b.work[d]), compareReplicaCounts(a, b))
@@ -172,7 +177,7 @@ func (r *reliefRound) shedLeaders(from *node) {
 			continue
 		}
 		to := s.findLeaderTarget(d.compareTargets)
-		if to != nil && to.canTakeWork() && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
+		if to != nil && to.canTakeLeader(from) && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
 			d.isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}

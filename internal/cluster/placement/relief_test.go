@@ -442,3 +442,14 @@ func TestFollowersStayUntilTheLeadersHaveLeft(t *testing.T) {
 	}
 	require.Less(t, m.getPeakDemand(), 0.5)
 }
+
+func TestReplacementOfASilentVoterLeadsAlthoughItsSnapshotKeptItBusy(t *testing.T) {
+	m := newModel(9)
+	m.Nodes[2].Health = Suspect
+	for index := range ids.NodeID(8) {
+		m.addShard(25_000, 1+index%2, 2-index%2, 3)
+	}
+	move := m.run(t, roundInterval)[0]
+	m.Nodes[move.To-1].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+	require.Contains(t, m.decide(), Action{Kind: TransferLeader, Shard: move.Shard, From: m.findShard(move.Shard).Leader, To: move.To, Reason: ReasonCPU})
+}
