@@ -23,6 +23,7 @@ func (c *Client) DeleteRange(ctx context.Context, start, end string, options ...
 		return Result{}, newInvalidError(builder.err)
 	}
 	request.IdempotencyKey = []byte(cmp.Or(string(builder.txn.IdempotencyKey), rand.Text()))
+	request.IsNewKey = len(builder.txn.IdempotencyKey) == 0
 	var settledAt time.Time
 	response, _ := request.ExecuteParts(func(part *pb.Request) (*pb.Response, error) {
 		response, err := c.execute(ctx, part)
@@ -35,7 +36,7 @@ func (c *Client) DeleteRange(ctx context.Context, start, end string, options ...
 	})
 	err := convertOutcome(ctx, response)
 	if unknown, ok := errors.AsType[*UnknownError](err); ok {
-		unknown.SettledAt = settledAt
+		unknown.SettledAt, unknown.IdempotencyKey = settledAt, string(request.IdempotencyKey)
 	}
 	return Result{Replayed: response.Replayed}, err
 }

@@ -81,7 +81,9 @@ type UnknownError struct {
 	// A read that begins after SettledAt, and succeeds, is final: if the write
 	// had not applied before that read, it never will.
 	SettledAt time.Time
-	cause     error
+	// IdempotencyKey is set only by DeleteRange, which generates one if the call has none.
+	IdempotencyKey string
+	cause          error
 }
 
 func (e *UnknownError) Error() string {

@@ -127,8 +127,8 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 	store, seats := connect(t, cluster.Endpoints()...), []string{"seat/a", "seat/b"}
 	loadKeys(t, store, "free", seats...)
 	directory := createBackup(t, cluster)
-	// Each of the six actions goes to two shards. The fifth step sets the first fence.
-	for suspendedStep := 6; suspendedStep <= 12; suspendedStep++ {
+	// Each of the seven actions goes to two shards. The fifth step sets the first fence.
+	for suspendedStep := 6; suspendedStep <= 14; suspendedStep++ {
 		loadKeys(t, store, "bad", seats...)
 		stepCount, isSuspended, mayContinue, result := new(atomic.Int64), make(chan struct{}), make(chan struct{}), make(chan error)
 		go func() {
@@ -141,7 +141,7 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 		}()
 		<-isSuspended
 		expected := map[string]string{"seat/a": "free", "seat/b": "free"}
-		if _, err := store.Put(t.Context(), "seat/a", []byte("held")); suspendedStep < 12 {
+		if _, err := store.Put(t.Context(), "seat/a", []byte("held")); suspendedStep < 14 {
 			requireRestoring(t, err)
 		} else {
 			require.NoError(t, err)
@@ -153,7 +153,7 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 		require.Equal(t, expected, readValues(t, store), "step %d", suspendedStep)
 		loadKeys(t, store, "sold", seats...)
 		close(mayContinue)
-		if err := <-result; suspendedStep < 11 {
+		if err := <-result; suspendedStep < 13 {
 			require.ErrorIs(t, err, backup.ErrInUse)
 		}
 		require.Equal(t, map[string]string{"seat/a": "sold", "seat/b": "sold"}, readValues(t, store), "step %d", suspendedStep)

@@ -51,6 +51,8 @@ func (r *DeleteRangeRequest) ExecuteParts(execute func(*Request) (*Response, err
 	whole := &Response{Outcome: Outcome_OUTCOME_APPLIED, Replayed: true}
 	for part := r; part != nil; {
 		request := &Request{DeleteRange: part.CloneVT()}
+		// A part that is not replayed derives the next key from a new version.
+		request.DeleteRange.IsNewKey = r.IsNewKey || !whole.Replayed
 		request.SetWriteID(r.WriteId.CloneVT())
 		response, err := execute(request)
 		switch {

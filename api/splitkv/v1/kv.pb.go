@@ -510,6 +510,8 @@ const (
 	RestoreStep_ACTION_LOAD RestoreStep_Action = 5
 	// Removes the run's fences, and never conflicts.
 	RestoreStep_ACTION_RELEASE RestoreStep_Action = 6
+	// Sets is_loaded in the run's cleared fences.
+	RestoreStep_ACTION_MARK_LOADED RestoreStep_Action = 7
 )
 
 // Enum value maps for RestoreStep_Action.
@@ -522,6 +524,7 @@ var (
 		4: "ACTION_CLEAR",
 		5: "ACTION_LOAD",
 		6: "ACTION_RELEASE",
+		7: "ACTION_MARK_LOADED",
 	}
 	RestoreStep_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -531,6 +534,7 @@ var (
 		"ACTION_CLEAR":       4,
 		"ACTION_LOAD":        5,
 		"ACTION_RELEASE":     6,
+		"ACTION_MARK_LOADED": 7,
 	}
 )
 
@@ -1481,7 +1485,9 @@ type DeleteRangeRequest struct {
 	// One ID may serve a request and all its remainders.
 	WriteId *WriteID `protobuf:"bytes,5,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// Only in Response.remainder.
-	IsRemainder   bool `protobuf:"varint,6,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
+	IsRemainder bool `protobuf:"varint,6,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
+	// No earlier call can have used idempotency_key, so a shard that has lost its results accepts it.
+	IsNewKey      bool `protobuf:"varint,7,opt,name=is_new_key,json=isNewKey,proto3" json:"is_new_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1560,13 @@ func (x *DeleteRangeRequest) GetWriteId() *WriteID {
 func (x *DeleteRangeRequest) GetIsRemainder() bool {
 	if x != nil {
 		return x.IsRemainder
+	}
+	return false
+}
+
+func (x *DeleteRangeRequest) GetIsNewKey() bool {
+	if x != nil {
+		return x.IsNewKey
 	}
 	return false
 }
@@ -2989,7 +3002,9 @@ type RestoreFence struct {
 	// Describes the backup, for messages.
 	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	// Set by the shard: the original records are gone.
-	IsCleared     bool `protobuf:"varint,6,opt,name=is_cleared,json=isCleared,proto3" json:"is_cleared,omitempty"`
+	IsCleared bool `protobuf:"varint,6,opt,name=is_cleared,json=isCleared,proto3" json:"is_cleared,omitempty"`
+	// Set by the shard: the run has loaded all its ranges, and may have released some.
+	IsLoaded      bool `protobuf:"varint,7,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3062,6 +3077,13 @@ func (x *RestoreFence) GetSource() string {
 func (x *RestoreFence) GetIsCleared() bool {
 	if x != nil {
 		return x.IsCleared
+	}
+	return false
+}
+
+func (x *RestoreFence) GetIsLoaded() bool {
+	if x != nil {
+		return x.IsLoaded
 	}
 	return false
 }
@@ -4312,14 +4334,16 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x123\n" +
 	"\tcondition\x18\x02 \x01(\v2\x15.splitkv.v1.ConditionR\tcondition\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xe1\x01\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xff\x01\n" +
 	"\x12DeleteRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
 	"\x0fallow_unbounded\x18\x03 \x01(\bR\x0eallowUnbounded\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\fR\x0eidempotencyKey\x12.\n" +
 	"\bwrite_id\x18\x05 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12!\n" +
-	"\fis_remainder\x18\x06 \x01(\bR\visRemainder\"\xe8\x01\n" +
+	"\fis_remainder\x18\x06 \x01(\bR\visRemainder\x12\x1c\n" +
+	"\n" +
+	"is_new_key\x18\a \x01(\bR\bisNewKey\"\xe8\x01\n" +
 	"\x10IncrementRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x12R\x05delta\x12\x15\n" +
@@ -4466,12 +4490,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xe6\x02\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xfe\x02\n" +
 	"\vRestoreStep\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.splitkv.v1.RestoreStep.ActionR\x06action\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12,\n" +
 	"\arecords\x18\x03 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\x90\x01\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xa8\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_READ\x10\x01\x12\x14\n" +
@@ -4479,7 +4503,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fACTION_FENCE\x10\x03\x12\x10\n" +
 	"\fACTION_CLEAR\x10\x04\x12\x0f\n" +
 	"\vACTION_LOAD\x10\x05\x12\x12\n" +
-	"\x0eACTION_RELEASE\x10\x06\"\xa3\x01\n" +
+	"\x0eACTION_RELEASE\x10\x06\x12\x16\n" +
+	"\x12ACTION_MARK_LOADED\x10\a\"\xc0\x01\n" +
 	"\fRestoreFence\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
@@ -4488,7 +4513,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06run_id\x18\x04 \x01(\x04R\x05runId\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12\x1d\n" +
 	"\n" +
-	"is_cleared\x18\x06 \x01(\bR\tisCleared\"x\n" +
+	"is_cleared\x18\x06 \x01(\bR\tisCleared\x12\x1b\n" +
+	"\tis_loaded\x18\a \x01(\bR\bisLoaded\"x\n" +
 	"\aTxnLink\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

@@ -363,6 +363,7 @@ func (m *DeleteRangeRequest) CloneVT() *DeleteRangeRequest {
 	r.AllowUnbounded = m.AllowUnbounded
 	r.WriteId = m.WriteId.CloneVT()
 	r.IsRemainder = m.IsRemainder
+	r.IsNewKey = m.IsNewKey
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -944,6 +945,7 @@ func (m *RestoreFence) CloneVT() *RestoreFence {
 	r.RunId = m.RunId
 	r.Source = m.Source
 	r.IsCleared = m.IsCleared
+	r.IsLoaded = m.IsLoaded
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1750,6 +1752,9 @@ func (this *DeleteRangeRequest) EqualVT(that *DeleteRangeRequest) bool {
 	if this.IsRemainder != that.IsRemainder {
 		return false
 	}
+	if this.IsNewKey != that.IsNewKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2498,6 +2503,9 @@ func (this *RestoreFence) EqualVT(that *RestoreFence) bool {
 		return false
 	}
 	if this.IsCleared != that.IsCleared {
+		return false
+	}
+	if this.IsLoaded != that.IsLoaded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3882,6 +3890,16 @@ func (m *DeleteRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsNewKey {
+		i--
+		if m.IsNewKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsRemainder {
 		i--
@@ -5289,6 +5307,16 @@ func (m *RestoreFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLoaded {
+		i--
+		if m.IsLoaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsCleared {
 		i--
@@ -6765,6 +6793,9 @@ func (m *DeleteRangeRequest) SizeVT() (n int) {
 	if m.IsRemainder {
 		n += 2
 	}
+	if m.IsNewKey {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7326,6 +7357,9 @@ func (m *RestoreFence) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCleared {
+		n += 2
+	}
+	if m.IsLoaded {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9847,6 +9881,26 @@ func (m *DeleteRangeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemainder = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNewKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13607,6 +13661,26 @@ func (m *RestoreFence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCleared = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18493,6 +18567,26 @@ func (m *DeleteRangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRemainder = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNewKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22194,6 +22288,26 @@ func (m *RestoreFence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCleared = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,10 +49,11 @@ func (s *RestoreStep) summarizeWork() WorkSummary {
 func (s *RestoreStep) validate() error {
 	fenced := s.Fence.Range()
 	switch {
-	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_RELEASE:
+	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_MARK_LOADED:
 		return fmt.Errorf("restore step has unknown action %v", s.Action)
-	case s.Fence.GetRunId() == 0 || s.Fence.IsCleared || len(s.Fence.Source) > maxRestoreSourceBytes || !utf8.ValidString(s.Fence.Source):
-		return fmt.Errorf("restore step needs a fence with a run_id, a source of at most %d bytes of UTF-8, and no is_cleared", maxRestoreSourceBytes)
+	case s.Fence.GetRunId() == 0 || s.Fence.IsCleared || s.Fence.IsLoaded ||
+		len(s.Fence.Source) > maxRestoreSourceBytes || !utf8.ValidString(s.Fence.Source):
+		return fmt.Errorf("restore step needs a fence with a run_id, a source of at most %d bytes of UTF-8, and no is_cleared or is_loaded", maxRestoreSourceBytes)
 	case (s.Action == RestoreStep_ACTION_LOAD) != (len(s.Records) > 0):
 		return fmt.Errorf("restore step has %d records for %v", len(s.Records), s.Action)
 	case slices.ContainsFunc(s.Records, func(record *Record) bool { return !fenced.Contains(record.GetKey()) }):

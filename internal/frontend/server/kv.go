@@ -113,7 +113,7 @@ func (k *kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequ
 	case id != nil:
 		request.IdempotencyKey = fmt.Appendf(nil, "write_id %x-%x-%d", id.ClientHigh, id.ClientLow, id.Sequence)
 	default:
-		request.IdempotencyKey = []byte(rand.Text())
+		request.IdempotencyKey, request.IsNewKey = []byte(rand.Text()), true
 	}
 	response, err := request.ExecuteParts(func(part *pb.Request) (*pb.Response, error) { return k.execute(ctx, part, nil) })
 	if err != nil {

@@ -284,7 +284,7 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 		response.Replayed = true
 		return e.replayIdempotencyRow(write, stored.value, response)
 	}
-	if failure := e.checkNewIdempotencyKey(); failure != nil {
+	if failure := e.checkNewIdempotencyKey(); failure != nil && !write.request.DeleteRange.GetIsNewKey() {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
 		return nil
 	}

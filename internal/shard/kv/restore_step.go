@@ -82,7 +82,7 @@ func isStepAllowed(step *pb.RestoreStep, part keys.Range, fences []*pb.RestoreFe
 		return !slices.ContainsFunc(fences, func(fence *pb.RestoreFence) bool {
 			return fence.RestoreId != step.Fence.RestoreId || fence.RunId > step.Fence.RunId
 		})
-	case pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_LOAD:
+	case pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_LOAD, pb.RestoreStep_ACTION_MARK_LOADED:
 		var owned keys.RangeSet
 		for _, fence := range fences {
 			if fence.RunId == step.Fence.RunId && (fence.IsCleared || step.Action == pb.RestoreStep_ACTION_CLEAR) {
@@ -113,7 +113,9 @@ func (e *Evaluator) changeFences(write *Write, part keys.Range) (failure *pb.Fai
 		next := current.WithRange(current.Range().Intersect(part))
 		switch fenced = append(fenced, next.Range()); {
 		case step.Action == pb.RestoreStep_ACTION_CLEAR:
-			next.IsCleared, next.Source = true, strings.Clone(step.Fence.Source)
+			next.IsCleared, next.IsLoaded, next.Source = true, false, strings.Clone(step.Fence.Source)
+		case step.Action == pb.RestoreStep_ACTION_MARK_LOADED:
+			next.IsLoaded = true
 		case step.Action != pb.RestoreStep_ACTION_RELEASE:
 			next.RunId = step.Fence.RunId
 		case next.RunId == step.Fence.RunId:

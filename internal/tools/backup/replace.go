@@ -21,9 +21,9 @@ import (
 	"github.com/finchline/splitkv/internal/tools/pointintime"
 )
 
-// A replacement's only durable state is its fences. A run fences all ranges before it clears any, and loads all
-// records before it releases any. So if one fence is cleared and another is gone, only releases remain, and
-// clients may have written the released keys. In every other state, a resumed run starts over.
+// A replacement's only durable state is its fences. A run fences all ranges before it clears any, and marks all
+// as loaded before it releases any. So if one fence is gone and all others are marked, only releases remain, and clients may
+// have written the released keys. In every other state, as when `shard recover` has lost a fence, a resumed run starts over.
 
 const parallelReplaceCount = 4
 
@@ -140,21 +140,25 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		}
 	}
 	hasGap := slices.ContainsFunc(r.Ranges, func(replaced keys.Range) bool { return len(fenced.ListGaps(replaced)) > 0 })
+	isReleasing := hasGap && !slices.ContainsFunc(status.Fences, func(fence *pb.RestoreFence) bool { return !fence.IsLoaded })
 	switch {
 	case len(fenced) == 0 && r.Resume:
 		return fmt.Errorf("%w: another command has finished the restore", ErrResumeMismatch)
-	case cleared == nil:
-		err = r.fenceRanges(ctx, status)
-	case cleared.Source != r.fence.Source && (hasGap || !r.Force):
+	case cleared != nil && cleared.Source != r.fence.Source && (isReleasing || !r.Force):
 		return fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
-	case hasGap:
+	case cleared != nil && isReleasing:
 		return nil
+	case cleared == nil || hasGap:
+		err = r.fenceRanges(ctx, status)
 	}
 	if err == nil {
 		status, err = r.runStep(ctx, pb.RestoreStep_ACTION_CLEAR)
 	}
 	if err == nil {
-		return r.loadRecords(ctx, progress)
+		if err = r.loadRecords(ctx, progress); err == nil {
+			_, err = r.runStep(ctx, pb.RestoreStep_ACTION_MARK_LOADED)
+		}
+		return err
 	}
 	// A refusal before the first clear has changed no record.
 	isRefused := errors.Is(err, ErrNeedsForce) || errors.Is(err, ErrInUse) || isRejected(err, client.ReasonDiskFull, client.ReasonInvalid)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -66,14 +65,13 @@ The shards of a range delete their parts in key order, each atomically.`,
 }
 
 func (o *globalOptions) deleteRange(command *cobra.Command, store *client.Client, deleted keys.Range) error {
-	idempotencyKey := rand.Text()
+	options := []client.Option{client.AllowUnbounded()}
 	if flag := command.Flags().Lookup("idempotency-key"); flag.Changed {
-		idempotencyKey = flag.Value.String()
+		options = append(options, client.WithIdempotencyKey(flag.Value.String()))
 	}
-	result, err := store.DeleteRange(command.Context(), string(deleted.Start), string(deleted.End),
-		client.AllowUnbounded(), client.WithIdempotencyKey(idempotencyKey))
-	if _, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
-		err = fmt.Errorf("%w; to delete only the rest, repeat the command within 10 minutes with --idempotency-key %q", err, idempotencyKey)
+	result, err := store.DeleteRange(command.Context(), string(deleted.Start), string(deleted.End), options...)
+	if unknown, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
+		err = fmt.Errorf("%w; to delete only the rest, repeat the command within 10 minutes with --idempotency-key %q", err, unknown.IdempotencyKey)
 	}
 	if err == nil && o.output == outputText {
 		fmt.Fprintf(command.OutOrStdout(), "deleted %v\n", deleted)

@@ -1,0 +1,71 @@
+package data_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+// prepareShardLoss returns a cluster of two shards that meet at "seat/m", and a function that
+// destroys all replicas of the shard of lostKey, and recovers that shard without its records.
+func prepareShardLoss(t *testing.T, lostKey string) (*localcluster.Cluster, func()) {
+	cluster := startCluster(t, 1, "seat/m")
+	harness.RunOn(t, cluster, "cluster", "freeze").RequireSuccess(t)
+	index, err := cluster.AddNode(harness.NewContext(t))
+	require.NoError(t, err)
+	shardID := fmt.Sprint(waitForRoute(t, cluster, lostKey).Shard.Id)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // The move is refused until the new node has reported.
+		result := harness.RunOn(t, cluster, "shard", "move", shardID, "--from", fmt.Sprint(cluster.NodeID(0)), "--to", fmt.Sprint(cluster.NodeID(index)))
+		require.Zero(attempt, result.ExitCode, result.Stderr)
+	}, harness.Timeout, 100*time.Millisecond)
+	return cluster, func() {
+		require.NoError(t, cluster.Kill(index))
+		harness.RunOn(t, cluster, "shard", "recover", shardID, "--accept-data-loss", "--allow-empty").RequireSuccess(t)
+	}
+}
+
+func TestResumedPrefixRestoreStartsOverAfterRecoveryLosesAFence(t *testing.T) {
+	t.Parallel()
+	cluster, loseShard := prepareShardLoss(t, "seat/a")
+	store, interrupted := connect(t, cluster.Endpoints()...), connect(t, cluster.Endpoints()...)
+	loadKeys(t, store, "sold", "seat/a", "seat/z")
+	expected, directory := readValues(t, store), createBackup(t, cluster)
+	require.Error(t, replaceSeats(t, hookedStore{interrupted, func(step *pb.RestoreStep) {
+		if step.Action == pb.RestoreStep_ACTION_LOAD {
+			interrupted.Close()
+		}
+	}}, directory, false))
+	loseShard()
+	harness.RunOn(t, cluster, "restore", directory, "--prefix", "seat/", "--replace", "--resume").RequireSuccess(t)
+	require.Equal(t, expected, readValues(t, store))
+}
+
+func TestRecoveredShardRefusesOnlyRangeDeletesThatMayBeRepeats(t *testing.T) {
+	t.Parallel()
+	cluster, loseShard := prepareShardLoss(t, "seat/z")
+	store := connect(t, cluster.Endpoints()...)
+	deletePrefix := func(arguments ...string) harness.Result {
+		loadKeys(t, store, "sold", "seat/a", "seat/z")
+		return harness.RunOn(t, cluster, append([]string{"delete", "--prefix"}, arguments...)...)
+	}
+	deletePrefix("seat/", "--idempotency-key", "earlier").RequireSuccess(t)
+	loseShard()
+	deletePrefix("seat/z", "--idempotency-key", "any").RequireFailure(t, exitUnavailable, "the shard was recovered")
+	deletePrefix("seat/", "--idempotency-key", "earlier").RequireFailure(t, exitUnknown, `--idempotency-key "earlier"`)
+	require.Equal(t, []string{"seat/a", "seat/z"}, listKeys(t, store))
+
+	_, err := pb.NewKVClient(cluster.Admin()).DeleteRange(t.Context(), &pb.DeleteRangeRequest{Start: []byte("seat/z"), End: []byte("seat0")})
+	require.NoError(t, err)
+	require.Equal(t, []string{"seat/a"}, listKeys(t, store))
+	deletePrefix("seat/z").RequireSuccess(t)
+	require.Equal(t, []string{"seat/a"}, listKeys(t, store))
+	deletePrefix("seat/", "--idempotency-key", "later").RequireSuccess(t)
+	require.Empty(t, listKeys(t, store))
+}
