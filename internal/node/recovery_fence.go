@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -53,9 +54,27 @@ func (n *Node) checkRetirement(from ids.NodeID, messages []*peerpb.Message) bool
 	case !isSenderRetired:
 		n.recordRetirement(n.shared.NodeID)
 	case !hasNotice:
-		n.options.Network.Send(from, &peerpb.Message{IsReceiverRetired: true})
+		n.options.Network.Send(from, newRetirementNotice(fence))
 	}
 	return false
+}
+
+// newRetirementNotice also gives each retired node a disk epoch that it can never reach. Release 7502f6a
+// does not know IsReceiverRetired, but then durably refuses those nodes as old copies, so they form no majority.
+func newRetirementNotice(fence *statepb.RecoveryFence) *peerpb.Message {
+	notice := &peerpb.Message{IsReceiverRetired: true}
+	for _, id := range fence.RetiredNodeIds {
+		notice.MemberEpochs = append(notice.MemberEpochs, &peerpb.MemberEpoch{NodeId: id, DiskEpoch: math.MaxUint64})
+	}
+	return notice
+}
+
+// GetRequiredVersion implements transport.Handler. A retired node may connect after an upgrade too, to get its notice.
+func (n *Node) GetRequiredVersion(peer ids.NodeID) ids.ClusterVersion {
+	if n.fence.Load().ExcludesNode(peer) {
+		return 0
+	}
+	return n.GetDiskVersion()
 }
 
 func (n *Node) isRetiredAddress(address string) bool {

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestRecoverClusterFromItsLastNode(t *testing.T) {
@@ -52,6 +54,16 @@ func TestRecoverClusterFromItsLastNode(t *testing.T) {
 	cluster.waitForReplication()
 	load.stop()
 	cluster.requireSeats(seats)
+}
+
+func TestKnownBugRetiredMajorityServesWhileNoLiveNodeAnswers(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{})
+	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
+	cluster.mustRun("shard", "recover", "--all", "--accept-data-loss")
+	require.NoError(t, errors.Join(cluster.Kill(0), cluster.Restart(ctx, 1), cluster.Restart(ctx, 2)))
+	result := cluster.run("put", "seat", "sold")
+	knownbugs.ExpectFailure(t, "RECOVER-1", result.ExitCode == 0, "a put to the retired nodes: "+result.Stdout+result.Stderr)
 }
 
 func TestRecoverDozensOfShardsAtOnce(t *testing.T) {

@@ -29,7 +29,7 @@ func (t *Transport) checkPeerRelease(peer ids.NodeID, address string, release id
 			return refusal
 		}
 	}
-	if required := t.handler.GetDiskVersion(); maxVersion < required {
+	if required := t.handler.GetRequiredVersion(peer); maxVersion < required {
 		return status.Errorf(codes.FailedPrecondition,
 			"the release of node %d knows cluster version %d, but the cluster requires %d; upgrade the node", peer, maxVersion, required)
 	}

@@ -40,8 +40,8 @@ type Handler interface {
 	NotifyPeerDown(ids.NodeID)
 	// NotifyRequestsLost says that forwards to the peer, or their replies, may have been lost.
 	NotifyRequestsLost(ids.NodeID)
-	// GetDiskVersion returns the lowest cluster version that a peer's release must know.
-	GetDiskVersion() ids.ClusterVersion
+	// GetRequiredVersion returns the lowest cluster version that a peer's release must know.
+	GetRequiredVersion(peer ids.NodeID) ids.ClusterVersion
 }
 
 // AddressBook maps nodes to their advertised addresses.

@@ -1,0 +1,38 @@
+package compatibility_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/test/harness"
+)
+
+func TestRetiredNodesOfPreviousReleaseFormNoMajority(t *testing.T) {
+	previous := harness.BuildRelease(t, harness.PreviousRelease)
+	t.Parallel()
+	nodes, _ := harness.FoundCluster(t, previous, 3)
+	survivor, retired := nodes[0], nodes[1:]
+	survivor.Stop(syscall.SIGTERM)
+	survivor.Start(harness.GetBinary(t))
+	runOn := func(node *harness.Node, arguments ...string) harness.Result {
+		return harness.Run(t, append(arguments, "--endpoints", node.Address)...)
+	}
+	runOn(survivor, "cluster", "status", "--wait").RequireSuccess(t)
+	for _, node := range retired {
+		node.Stop(os.Kill)
+	}
+	runOn(survivor, "shard", "recover", "--all", "--accept-data-loss").RequireSuccess(t)
+	runOn(survivor, "put", "seat", "sold").RequireSuccess(t)
+	survivor.WaitForLog("upgrading the cluster")
+
+	for _, node := range retired {
+		node.Start(previous)
+	}
+	result := runOn(retired[0], "put", "seat", "sold twice", "--command-timeout", "4s")
+	require.NotZero(t, result.ExitCode, "the retired nodes acknowledged a write")
+	require.Regexp(t, "rejected|unknown", result.Stderr)
+	require.Equal(t, "sold\n", runOn(survivor, "get", "seat").RequireSuccess(t))
+}
