@@ -87,11 +87,3 @@ A voter that returns races its replacement, and cancels it on becoming current. 
 - `sstable.CopySpan` copies the whole of a table that has value blocks or range tombstones. Range deletes would make that common.
 - A long series of transfers keeps its first baseline. If the load rises meanwhile, it runs at the floor.
 
-## Backup and restore by the nodes: a design, not built
-
-One command still moves every byte, with four pieces or eight spans at a time. The pieces are independent and have their own digests, so the format need not change.
-
-1. A node gets `--backup-root`. A request names only a directory below it, so an administrator's certificate cannot write elsewhere. The command writes a random token there, and a node that cannot read it does not share the directory. The command then streams that node's shards, as today.
-2. A streaming call beside `ReadShard` writes one captured piece and returns its manifest entry. Each attempt has its own temporary name, since an abandoned one may still run. Only the command writes `progress.jsonl` and the manifest, so resuming is unchanged. The limit of pieces applies to each node.
-3. Restore first replaces `ordered_load.go` by the durable marks of [the import](sorted-import.md). That allows several requests in flight for each shard, and makes a worker safe to repeat.
-4. Nodes then verify pieces, and only after all have passed, load those that start in the shards that they lead. The command keeps the marker, the epoch, and the order of idempotency results before records.

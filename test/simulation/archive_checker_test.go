@@ -30,7 +30,10 @@ const maxRestoreError = time.Second
 type archivedCluster struct {
 	*Cluster
 	store       *objectstoretest.MemoryStore
-	filledDisks map[*Machine]bool
+	hadFullDisk bool
+	// replicaIDs is keyed by shard and node. A node that gets a shard again loses its earlier log of it.
+	replicaIDs           map[[2]uint64]uint64
+	returnedReplicaCount int
 }
 
 func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
@@ -44,7 +47,7 @@ func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
 			configure(options)
 		}
 	}
-	return &archivedCluster{NewCluster(t, options), store, map[*Machine]bool{}}
+	return &archivedCluster{Cluster: NewCluster(t, options), store: store, replicaIDs: map[[2]uint64]uint64{}}
 }
 
 func (c *archivedCluster) setArchive(config *pb.ArchiveConfig) {
@@ -162,9 +165,25 @@ func (c *archivedCluster) checkRestores(first, last ids.Timestamp, restoreCount 
 	c.RunFor(0)
 }
 
-// mayHaveGap reports whether a majority of some shard may have dropped or lost entries before their upload.
+func (c *archivedCluster) observeLogLosses() {
+	for _, m := range c.Machines {
+		c.hadFullDisk = c.hadFullDisk || m.isDiskFull
+	}
+	for _, route := range c.Routes().List(keys.Range{}) {
+		for _, member := range route.Shard.Replicas {
+			key := [2]uint64{route.Shard.Id, member.NodeId}
+			if previous := c.replicaIDs[key]; previous != 0 && previous < member.ReplicaId {
+				c.returnedReplicaCount++
+			}
+			c.replicaIDs[key] = max(c.replicaIDs[key], member.ReplicaId)
+		}
+	}
+}
+
+// mayHaveGap reports whether every copy of an entry may have been lost before its upload.
+// One full disk is enough, because the snapshots that its node then sends replace the others' logs.
 func (c *archivedCluster) mayHaveGap() bool {
-	return len(c.filledDisks) >= 2 || len(c.filledDisks) == 1 && c.hasLostStore
+	return c.hadFullDisk || c.replacedDiskCount+c.returnedReplicaCount >= 2
 }
 
 func (c *archivedCluster) requireLatestStateIsFinal(at ids.Timestamp) {

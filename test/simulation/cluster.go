@@ -78,6 +78,7 @@ type Cluster struct {
 	surgeUntil, idleUntil time.Duration
 	rangeHistory          rangehistory.History
 	openRequestCount      int
+	replacedDiskCount     int
 	hasLostStore          bool
 	hasRecoveredShards    bool
 	splitIDs              []uint64 // of the splits that commands began

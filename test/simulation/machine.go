@@ -179,6 +179,7 @@ func (m *Machine) Stop(done func()) {
 func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	m.Kill()
 	m.cluster.Logf("%s: replace disk", m.Name)
+	m.cluster.replacedDiskCount++
 	m.Disk, m.isDiskFull, m.isLogCorrupt = backup, false, false
 	backup.SetFreeBytes(sim.DiskBytes)
 }

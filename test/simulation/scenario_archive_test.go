@@ -41,13 +41,7 @@ func TestRestoresMatchHistoryUnderRandomFaults(t *testing.T) {
 				c.store.IsUnavailable.Store(c.drawChance(0.2))
 				c.store.LosesReplies.Store(c.drawChance(0.2))
 			})
-			c.repeat(100*time.Millisecond, &c.isHealed, func() {
-				for _, m := range c.Machines {
-					if m.isDiskFull {
-						c.filledDisks[m] = true
-					}
-				}
-			})
+			c.repeat(100*time.Millisecond, &c.isHealed, c.observeLogLosses)
 			injectRandomFaults(c.Cluster)
 			last := c.Now()
 			c.store.IsUnavailable.Store(false)

@@ -123,7 +123,9 @@ func (a *Archive) ListChain(ctx context.Context, shard ids.ShardID, after ids.In
 				return chain, err
 			}
 			if name, isExact := parseSegmentName(shard, directory, file); isExact && name.After > chain.Through {
-				chain.AfterGap = cmp.Or(chain.AfterGap, &name)
+				if chain.AfterGap == nil || name.After < chain.AfterGap.After {
+					chain.AfterGap = &name
+				}
 			} else if isExact {
 				if chain.addSegment(name); chain.Time > until {
 					return chain, nil

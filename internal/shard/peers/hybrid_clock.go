@@ -52,11 +52,14 @@ func (t *Tracker) ObserveClientTime(observed ids.Timestamp) {
 
 // AdvanceHybridTime returns the timestamp for the next entry of shard. It is zero only if the node knows no time.
 func (t *Tracker) AdvanceHybridTime(shard *pb.Shard) ids.Timestamp {
+	// While only one other voter answers, a wrong clock is within the bounds. The last confirmed time excludes it.
 	var now ids.Timestamp
+	if t.clusterTime.Load() != nil {
+		now = t.ClusterTime()
+		now = min(max(t.Runtime.Now(), now), now.Add(ClockTolerance))
+	}
 	if earliest, latest, ok := t.BoundTime(shard); ok {
-		now = min(max(t.Runtime.Now(), earliest), latest)
-	} else if clusterTime, isConfirmed := t.ReadClusterTime(); isConfirmed {
-		now = clusterTime
+		now = min(max(now, earliest), latest)
 	}
 	t.ObserveHybridTime(now)
 	return max(now, t.GetHybridTime())

@@ -21,3 +21,19 @@ func TestHybridTimeFollowsNodesUnlessFarAhead(t *testing.T) {
 		require.Equal(t, ahead, n.GetHybridTime())
 	}
 }
+
+func TestHybridTimeIgnoresOwnFastClockWhileVoterIsSilent(t *testing.T) {
+	n := newDelayedNetwork()
+	n.peerBootID = 1
+	n.runFor(2 * time.Second)
+	n.replyDelays[3], *n.getSkew(1) = time.Hour, time.Minute
+	n.MarkDown(3)
+	n.replyDelays[2] = time.Hour
+	n.runFor(2 * boundsLifetime)
+	n.replyDelays[2] = 0
+	for range 200 {
+		n.ConfirmTime(n.shard, func(ids.Timestamp) {})
+		n.runFor(100 * time.Millisecond)
+		require.Less(t, n.AdvanceHybridTime(n.shard).Sub(n.getTrueTime()).Abs(), time.Second)
+	}
+}
