@@ -20,7 +20,7 @@ const (
 	// roundRetryDelay is the least time before a round is repeated because its pings may be lost.
 	roundRetryDelay = 200 * time.Millisecond
 	// A round for waiters starts no sooner than minRoundInterval after the last. While that
-	// one runs, it waits for roundOverlapDelay, and longer if pings wait in queues.
+	// one is overdue, it waits for roundOverlapDelay, and longer if pings wait in queues.
 	minRoundInterval  = time.Millisecond
 	roundOverlapDelay = 50 * time.Millisecond
 	// From minDeferralDelay of queueing on, packets are scarce, and a confirmation first asks only the fastest majority.
@@ -97,7 +97,7 @@ func (t *Tracker) scheduleConfirmationLocked(set *voterSet) {
 		return
 	}
 	age := t.Runtime.Elapsed() - set.lastStart
-	if isRunning := set.waiters[0].since <= set.lastStart; isRunning && age < roundOverlapDelay+t.queueingDelay/2 {
+	if isRunning := set.waiters[0].since <= set.lastStart; isRunning && age < roundOverlapDelay+t.queueingDelay/2 && !t.isOnScheduleLocked(set) {
 		return // The running round's end or a Tick calls again.
 	}
 	if age >= minRoundInterval {
@@ -110,6 +110,15 @@ func (t *Tracker) scheduleConfirmationLocked(set *voterSet) {
 		defer t.unlock()
 		set.isTimerSet = false
 		t.scheduleConfirmationLocked(set)
+	})
+}
+
+// isOnScheduleLocked reports whether the distance to a live voter explains how long set's oldest waiter has waited.
+func (t *Tracker) isOnScheduleLocked(set *voterSet) bool {
+	wait := t.Runtime.Elapsed() - set.waiters[0].since
+	return slices.ContainsFunc(set.nodes, func(node ids.NodeID) bool {
+		p := t.peers[node]
+		return p != nil && p.isLive() && p.roundTrips.base > minRoundInterval && wait < 2*p.roundTrips.base
 	})
 }
 
