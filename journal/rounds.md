@@ -1,0 +1,93 @@
+# A node works in rounds
+
+Unless stated otherwise, figures come from reserved cores of a 32-vCPU virtual machine whose other cores and disk were busy. The load is `bench onsale --no-split` with the default mix, for 6 to 8 s. CPU is that of all nodes, and latencies are medians over seconds. Each cell is one run, and none had a failed request or a violation. The same build varies by about 15%.
+
+## Problem
+
+Each shard paced, logged and sent by itself. On six one-core nodes with 21 shards at 1,000 writes/s, a write took 183 to 223 us: 6 to 7 reads and writes of descriptors, 2.2 to 2.6 thread switches, 4.4 to 5 packets, 0.38 entries and 0.19 syncs.
+
+## Roofline
+
+For that load from 16 connections, a node leads 3.5 shards and has 4 peers. Prices are estimated from `perf` on this machine, where each wake-up finds cold caches.
+
+| For one round of one node | Count | Price, us | us |
+|---|---|---|---|
+| Frames: a ping, its reply, entries and their acknowledgement for each peer | 16 | 30, at both ends | 480 |
+| Syncs | 1 | 200 | 200 |
+| Entries, on three replicas | 3.5 | 150 | 525 |
+| Reads and writes of client sockets | 32 | 10 | 320 |
+| Wake-ups | 6 | 25 | 150 |
+
+That is 1.7 ms a round, beside about 30 us for each write: 90 us a write with rounds 8 ms apart, and 60 at 16 ms. Only the interval can give a factor of three.
+
+## Design
+
+- **Only the intake is paced.** A hold has five hops. If each waited for a round, the same latency would allow a fifth of the interval.
+- **Rounds start on the wall clock**, so that a follower gets the entries of all its leaders together. This was not measured alone.
+- **A cork** defers frames, syncs, confirmations and responses until no shard is at work. It replaces a loop that owns all shards: their queues stay parallel, and a stuck one costs the others 1 ms a hop.
+- **An entry waits up to 1 ms for its shard's running fetches.** That replaces the spacing of entries and read rounds.
+
+## What each change gained
+
+Six one-core nodes, as above. Rows are cumulative, except those with "and". From the third on, they include placement on few peers and socket calls that bypass the scheduler.
+
+| | CPU, us | Switches | Packets | Syncs | p50 / p99, ms |
+|---|---|---|---|---|---|
+| 46aac38 | 202, 183, 223 | 2.4, 2.2, 2.6 | 4.9, 4.4, 5.1 | 0.19 | 9-11 / 26-28 |
+| Rounds of 8 ms, with the cork | 153 | 2.4 | 2.9 | | 9.5 / 18 |
+| Few peers, raw socket calls | 143 | 2.3 | 2.4 | 0.11 | 10.5 / 20 |
+| The log's own thread | 122 | 1.5 | 2.6 | 0.12 | 8.9 / 18 |
+| and a sync that waits 1 ms; not kept | 117 | 1.2 | 2.5 | 0.08 | 10.0 / 21 |
+| Rounds of 16 ms | 76 | 0.8 | 1.9 | 0.054 | 13.8 / 24 |
+| and a sync that waits 2 ms; not kept | 76 | 0.6 | 1.8 | 0.024 | 15.4 / 27 |
+| Corked confirmations; entries wait for fetches | 75, 80 | 0.7 | 1.7 | 0.041 | 14 / 26-29 |
+| and no thread for the log | 86, 86 | 1.1 | 1.7 | 0.043 | 14 / 27-30 |
+
+**The median rises** by about 5 ms there. About one of the packets is the client's request.
+
+A blocking system call wakes Go's monitor thread, which then polls every 20 us. That took 15% of a paced node's CPU. The log's thread never takes a processor, so it wakes nothing. On nodes of four cores it gained nothing (46.5 against 44.9 us), so it is used only while no core is idle. Linux AIO can block in `io_submit`, and containers often forbid io_uring; neither was tried.
+
+## Why one shard took 120 us on 8 cores
+
+Below 125,000 writes/s nothing was paced, so a node made entries as fast as its disk and idle cores allowed, and its CPU followed the machine, not the load. Each entry costs three syncs, a frame to each client with a response, and about 50 thread switches, because every handoff finds an idle core to wake. On 4 cores, the scheduler took 22% of the CPU, and system calls 55%.
+
+| Three nodes of 4 cores, 60,000/s, 64 connections | CPU, us | Entries a second | p50 / p99, ms |
+|---|---|---|---|
+| One shard, 46aac38 | 70 | 880 | 5.6 / 12.9 |
+| Rounds of 2; 4 ms | 60; 51, 58 | 880; 650 | 6.0 / 11.2; 7.4 / 12.5 |
+| 4 ms, corked confirmations, entries wait for fetches | 45 | 410 | 6.3 / 11.3 |
+| 16 shards, 46aac38 | 142 | 12,100 | 4.9 / 11.7 |
+| Rounds of 8; 16 ms | 65, 58; 49 | 2,450; 1,250 | 9 / 15; 15 / 25 |
+
+So 16 ms is used only with at least two busy shards for each core.
+
+## Blocking callers
+
+Callers that wait for each response lose throughput to any interval. Their requests arrive in one part of a round, which a second poll of the sockets shows.
+
+The first rule halved the interval until arrivals looked steady. They do once the interval is below the latency, and 16 to 512 callers lost 23 to 49% of their writes. Now pacing begins with a trial of four times the interval, and a failure ends it. A client that sends on a timer must not use a divisor of the interval.
+
+| Thousands a second; three nodes of 2 cores, 12 shards | Callers: 1 | 16 | 64 | 512 |
+|---|---|---|---|---|
+| Holds, before | 0.32, 0.48 | 2.8, 3.5 | 12, 11 | 89, 87 |
+| With rounds | 0.51, 0.55 | 4.3, 3.8 | 15, 9 | 98, **53** |
+| Gets, before | 2.0, 1.8 | 17, 17 | 65, 50 | 172, 136 |
+| With rounds | 1.5, 1.9 | 17, 17 | 54, 48 | 143, 170 |
+
+Callers whose latency is near the trial's length can still pass it. A few blocking callers beside a steady load wait for its rounds. Requests over gRPC are not paced.
+
+## Time confirmation
+
+A confirmation waited for the running one, so a hold took 2.5 round trips. They now overlap while distance explains the wait. In the simulation, at a round trip of 40 ms, a hold under load takes 87 to 88 ms instead of 104 to 107, and 86 to 88 without load.
+
+The first rule overlapped them until pings were known to queue, so a sudden delay also caused more pings. With it, `TestBusyShardCutsOverDespiteSlowReplication` exceeded 2 s with 5 of 24 seeds, the default one among them. **That case is marginal on every build:** 3 of 24 seeds fail at 46aac38, and 4 with rounds but no overlap, by up to 0.2 s.
+
+**Pings still have frames of their own**, which all shards and the round's reads share. To ride on the entries' frames, a hold would wait one more round. For the same latency, an interval of twice the length has as many frames, and half the entries, syncs and client calls. So that was not built. It would win where a round trip is as long as the interval.
+
+## A defect that new seeds showed
+
+`TestLeaderIsPacedByWhatMajorityApplies` failed with 8 of 32 seeds before rounds. When a slow follower caught up for a moment, its limit was lifted, and the leader logged its whole queue. Raising the limit gradually for 5 s only moved the burst (15 of 32). With a ramp that restarts at each stall, none of 32 fails.
+
+## Open: LOAD-25
+
+Rounds do not interleave a large entry with heartbeats. Fragments alone would not either, because the kernel's buffer takes them all: they need a window that follows the link's delay. Such a window would also close on a fast link between saturated nodes, and the shard's own writes would wait for the entry where an election now frees them. Nothing was built. See [the earlier attempts](bug-load-25-large-frame-deposes-leader.md).
