@@ -78,6 +78,10 @@ func TestWrongClockAndCongestedVoterDoNotMoveExpiry(t *testing.T) {
 		for index := range 3 {
 			s.requireExpiry(fmt.Sprint(seatKey, index), clockError)
 		}
+		// Heal does not speed up queued packets, so the fault lasts until they have arrived: up to two more minutes.
+		s.isQuiescing = true
+		s.Network.Heal()
+		s.RunFor(max(s.Network.getLink(s.leader, s.other).lastArrival-s.Elapsed(), 0))
 	})
 }
 
