@@ -47,6 +47,8 @@ Six one-core nodes, as above. Rows are cumulative, except those with "and". From
 
 A blocking system call wakes Go's monitor thread, which then polls every 20 us. That took 15% of a paced node's CPU. The log's thread never takes a processor, so it wakes nothing. On nodes of four cores it gained nothing (46.5 against 44.9 us), so it is used only while no core is idle. Linux AIO can block in `io_submit`, and containers often forbid io_uring; neither was tried.
 
+On 18 one-core nodes with 64 shards, 46aac38 took 168 us at a p50 / p99 of 19 / 52 ms. Rounds of 8 ms took 128 us at 10 / 22, and those of 16 ms 102 us at 16 / 29. The final build, for 60 s and with 5,000 more clients at 2,000 writes/s, took 91 us at a typical p99 of 31 ms. **The target of 43 us is missed.** The profile is flat by then: thread switches take 17%, and no Go function over 1.3%.
+
 ## Why one shard took 120 us on 8 cores
 
 Below 125,000 writes/s nothing was paced, so a node made entries as fast as its disk and idle cores allowed, and its CPU followed the machine, not the load. Each entry costs three syncs, a frame to each client with a response, and about 50 thread switches, because every handoff finds an idle core to wake. On 4 cores, the scheduler took 22% of the CPU, and system calls 55%.
