@@ -43,7 +43,9 @@ func TestResumedPrefixRestoreStartsOverAfterRecoveryLosesAFence(t *testing.T) {
 		}
 	}}, directory, false))
 	loseShard()
-	harness.RunOn(t, cluster, "restore", directory, "--prefix", "seat/", "--replace", "--resume").RequireSuccess(t)
+	resume := []string{"restore", directory, "--prefix", "seat/", "--replace", "--resume"}
+	harness.RunOn(t, cluster, resume...).RequireFailure(t, exitConflict, `unfenced keys [["seat/", "seat/m")]`)
+	harness.RunOn(t, cluster, append(resume, "--force")...).RequireSuccess(t)
 	require.Equal(t, expected, readValues(t, store))
 }
 

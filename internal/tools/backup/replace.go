@@ -23,7 +23,8 @@ import (
 
 // A replacement's only durable state is its fences. A run fences all ranges before it clears any, and marks all
 // as loaded before it releases any. So if one fence is gone and all others are marked, only releases remain, and clients may
-// have written the released keys. In every other state, as when `shard recover` has lost a fence, a resumed run starts over.
+// have written the released keys. In every other state, a resumed run starts over. Only `shard recover` can leave a cleared,
+// unmarked fence beside a missing one.
 
 const parallelReplaceCount = 4
 
@@ -139,7 +140,11 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 			cleared = fence
 		}
 	}
-	hasGap := slices.ContainsFunc(r.Ranges, func(replaced keys.Range) bool { return len(fenced.ListGaps(replaced)) > 0 })
+	var gaps []keys.Range
+	for _, replaced := range r.Ranges {
+		gaps = append(gaps, fenced.ListGaps(replaced)...)
+	}
+	hasGap := len(gaps) > 0
 	isReleasing := hasGap && !slices.ContainsFunc(status.Fences, func(fence *pb.RestoreFence) bool { return !fence.IsLoaded })
 	switch {
 	case len(fenced) == 0 && r.Resume:
@@ -148,6 +153,9 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		return fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
 	case cleared != nil && isReleasing:
 		return nil
+	case cleared != nil && hasGap && !r.Force:
+		return fmt.Errorf("a shard's recovery has lost part of this restore, so it must start over, "+
+			"which discards what clients have written to the unfenced keys %v: %w", gaps, ErrNeedsForce)
 	case cleared == nil || hasGap:
 		err = r.fenceRanges(ctx, status)
 	}
