@@ -129,6 +129,8 @@ func (s *recoverySurvey) describeReplicas(shards []ids.ShardID) {
 func (s *recoverySurvey) describeRunningReplica(record *statepb.Catalog, applied statemachine.Applied, state *recoverypb.ReplicaState) {
 	log := s.node.shared.Log.Group(record.Shard.ShardID())
 	last := log.LastEntry()
+	// A deposed leader's uncommitted entries can be later than writes that its successor has acknowledged.
+	committedTime := applied.LogTime
 	committed, err := s.node.replicas.findCommittedVoters(record)
 	if err == nil && slices.ContainsFunc(s.request.LostShards, func(lost *pb.Shard) bool { return shardrecovery.SharesKeys(lost, committed) }) {
 		applied, err = rebuild.PredictState(applied, log, last.Index)
@@ -138,7 +140,7 @@ func (s *recoverySurvey) describeRunningReplica(record *statepb.Catalog, applied
 	}
 	state.Status, state.Shard = recoverypb.ReplicaState_STATUS_RUNNING, committed
 	state.LastTerm, state.LastIndex = uint64(last.Term), uint64(last.Index)
-	state.LastVersion, state.LogTimeMicros = uint64(applied.LastVersion), int64(applied.LogTime)
+	state.LastVersion, state.LogTimeMicros = uint64(applied.LastVersion), int64(committedTime)
 	for _, child := range applied.Split.ListChildIDs() {
 		state.LastChildId = max(state.LastChildId, uint64(child))
 	}

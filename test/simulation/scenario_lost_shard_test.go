@@ -116,6 +116,21 @@ func TestRecoveryKeepsEntryThatSurvivorDoesNotKnowToBeCommitted(t *testing.T) {
 	})
 }
 
+func TestReportedTimePrecedesWritesThatDeposedSurvivorLacks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeOnce(s.leader, NewPut(leftKey, "committed"))
+		s.Network.Isolate(s.leader)
+		isolatedAt := s.leader.Node().ClusterTime() // From here on, another leader can acknowledge writes.
+		s.RunFor(100 * time.Millisecond)
+		s.NotEqual(pb.Outcome_OUTCOME_APPLIED, s.sendUnrecorded(s.leader, NewPut("z#key", "uncommitted")).GetOutcome())
+		s.loseMachines(s.other, s.follower)
+		s.Network.Heal()
+		reported := ids.Timestamp(findRecovery(s.recoverShards(s.leader, newRecoveryOfAll()), leftKey).Survivors[0].LogTimeMicros)
+		s.LessOrEqual(reported, isolatedAt)
+		s.Greater(reported, isolatedAt.Add(-time.Second))
+	})
+}
+
 func TestNothingFromLostWritesMatchesAfterRecovery(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		newKeyedPut := func(idempotencyKey string) *pb.Request {

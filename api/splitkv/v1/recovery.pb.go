@@ -268,7 +268,7 @@ type SurvivingReplica struct {
 	ShardId   uint64 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The log time at last_index. Any later write may be lost. Zero if the shard has had no write.
+	// The log time of the last entry known to be committed. Any later write may be lost. Zero if the shard has had no write.
 	LogTimeMicros int64 `protobuf:"varint,5,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
