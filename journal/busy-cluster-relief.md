@@ -86,7 +86,9 @@ no split suffices. Whether the host's cores, its disk or those moves held the ra
 | 1.4 times what 3,000 clients get, on a disturbed host | 4,422 requests failed | 769,780 failed |
 | 0.9 times what 16 clients get, about 1.2 times what 3,000 do (kept) | passed | 44,797 failed |
 
-## What remains
+## What remained
+
+[saturated-cores.md](saturated-cores.md) continues from here.
 
 - **Three times a node's capacity is not relieved in 10 s.** A split gives at most about twice the capacity. The rest needs moves, and a saturated core sends about 30 MB/s: each step, pull and
   socket write waits for a turn of the requests, and the window is 4 MiB. Snapshots need a guaranteed share of the core, and a larger window.

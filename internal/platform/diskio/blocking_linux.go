@@ -22,7 +22,7 @@ func exitsyscall()
 // callBlocking makes a system call that waits for the disk.
 //
 // An ordinary call keeps its goroutine's processor until the runtime's monitor notices, which takes
-// up to 20 ms, and a saturated core idles meanwhile. See journal/busy-cluster-relief.md.
+// up to 20 ms, and a saturated core idles meanwhile. See journal/saturated-cores.md.
 //
 //go:nosplit
 //go:norace

@@ -1,0 +1,27 @@
+# Relief on saturated cores
+
+## Problem
+
+After [busy-cluster-relief.md](busy-cluster-relief.md), a surge to 60,000 writes/s still failed 6,000 to 18,000 requests, and a child's move took 15 to 28 s.
+`bench/fleet/surge.sh` is that load. Unless noted, each figure is **one run** with 18 nodes of one core, on a virtual machine with one disk, whose
+host took up to 11 of 32 cores in some seconds. Rounds, sets of voters and cheaper snapshots landed in between, so few changes were measured alone.
+
+## What the traces showed
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A saturated core idled for 15 to 25% of the time | `/proc/stat` showed I/O wait, and an execution trace showed the only processor inside the log's write and sync for 1.27 of 6.7 s | Background syncs, write-back and direct reads release the processor. The log has [a thread of its own](rounds.md) |
+| The split began 1.4 s into the surge | That idle time kept the CPU's reading near its threshold of 75%, behind a window of 0.5 s | The reading rises without waiting for its window. The split then began at 0.3 s in five of seven surges to 60,000/s, and at 1.4 and 1.6 s in two whose leader served over 55,000/s at first |
+| A snapshot had under 5% of its sender's core | 52 reads in 3 s at the sender, and 247 chunks (21 MB/s) at the receiver. Each waited for a turn of the requests, and the sender's for two | While demand exceeds the cores, a move is *urgent*: it is not paced, and neither end yields. 340 to 450 MB then took 2.2 to 4.9 s beside 60,000 writes/s, against 12 s at first. Beside 150,000/s, 230 MB still took 4 s |
+| Followers' moves ran while leaders waited for a slot | Up to 15 moves at once took 13 to 26 s each. Six leaders' moves suffice at 60,000/s, and relief made twelve | Followers stay if the node will have headroom once its leaders have left |
+| Quiet shards waited 2 to 3.6 s beside 150,000/s | A saturated core's rounds count as 20 ms at most, so every flow's latency exceeded its target, and every credit decayed to a share of the reserve | A shard with under a quarter of the busiest one's requests in flight may grow. They then waited 0.3 to 0.5 s, until the shared disk stalled |
+| A shard with a dead voter got no move for 30 s | With the leader killed, two nodes served about 45,000/s, and 166,931 requests failed | Under unmet demand, relief replaces the silent voter after 4 s |
+| That replacement did not get the leadership | Probably its snapshot made it look saturated. Relief copied the shard a second time | Such readings do not hold back an urgent transfer |
+| Sampling garbage took 7% of the hot cores in a profile of 4 s | It starts for all replicas at once, and never yielded | It yields. Not measured alone |
+
+## Failures and wrong guesses
+
+- **Releasing the processor for the log's syncs too**, before nodes worked in rounds. Batches shrank until all 18 cores were full before the surge, against 50 to 60%. That run failed no request, but every node looked saturated to placement.
+- We expected the late worst second to be the end of a move. No run showed a pause there. Latency rose with the number of running moves, with the shared disk's latency and with the time that the host took.
+- We expected the sender to limit a snapshot. The receiver did as much, because every node is also a gateway, at about 45 us for each request of 5,000 clients.
+- Relief still transfers leaderships to a dead node in the 4 s before it counts as silent. Those fail after 2 s.
