@@ -17,6 +17,7 @@ host took up to 11 of 32 cores in some seconds. Rounds, sets of voters and cheap
 | Quiet shards waited 2 to 3.6 s beside 150,000/s | A saturated core's rounds count as 20 ms at most, so every flow's latency exceeded its target, and every credit decayed to a share of the reserve | A shard with under a quarter of the busiest one's requests in flight may grow. They then waited 0.3 to 0.5 s, until the shared disk stalled |
 | A shard with a dead voter got no move for 30 s | With the leader killed, two nodes served about 45,000/s, and 166,931 requests failed | Under unmet demand, relief replaces the silent voter after 4 s |
 | That replacement did not get the leadership | Probably its snapshot made it look saturated. Relief copied the shard a second time | Such readings do not hold back an urgent transfer |
+| The sale's p99 never fell below 240 ms during a move | A learner's node has no replica until its snapshot ends. Its gateway took that for an election, and held each request for 200 ms | Only a voter waits for an election |
 | Sampling garbage took 7% of the hot cores in a profile of 4 s | It starts for all replicas at once, and never yielded | It yields. Not measured alone |
 
 ## Failures and wrong guesses

@@ -127,3 +127,14 @@ func TestMovesOfAllVotersEndAfterEverySourceFails(t *testing.T) {
 		s.waitForVoters(targets...)
 	}, withNodeCount(6))
 }
+
+func TestLearnerWithoutAStoreForwardsAtOnce(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		targets, pulls := s.replaceVoters(s.follower)
+		s.executeThrough(targets[0], newDelete(leftKey)) // The response carries the route that lists the learner.
+		start := s.Elapsed()
+		s.executeThrough(targets[0], newDelete(leftKey))
+		s.Less(s.Elapsed()-start, 150*time.Millisecond)
+		pulls.Release()
+	}, withNodeCount(4), withUniformDisks)
+}

@@ -66,8 +66,8 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		local.ExpectHeartbeat()
 		calls = g.submitFollowerReads(local, route, calls)
 	}
-	// A member that knows no leader expects one soon; a frozen parent expects its children.
-	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self) != nil
+	// A voter that knows no leader expects one soon; a frozen parent expects its children. A learner knows none during its snapshot.
+	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self).IsVoter()
 	now := g.Runtime.Elapsed()
 	isIsolated := expectsLeader && g.isNewlyIsolated(route.GetShard(), now)
 	var waiting []replica.Call
