@@ -40,6 +40,7 @@ type Config struct {
 	DiskBytesPerSecond     int64
 	SplitBufferDiskBytes   int64
 	AutoSplitBytes         int64
+	SpreadsAllReads        bool
 	SnapshotBytesPerSecond int64
 	DeadNodeTimeout        time.Duration
 

@@ -170,6 +170,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			LogFlushBytes:          config.Budget.MemoryTableBytes / 3,
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
 			AutoSplitBytes:         config.AutoSplitBytes,
+			SpreadsAllReads:        config.SpreadsAllReads,
 			SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
 		},
 		FanInConfig:     config.FanInConfig,

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,9 +11,15 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/readspread"
 )
 
-func withOpenGates(o *Options) { o.InitialVersion = ids.DevelopmentClusterVersion }
+func newFollowerGet(key string) *pb.Request {
+	request := NewGet(key)
+	request.ToFollower = true
+	return request
+}
 
 func countFollowerReads(m *Machine) int64 { return m.Node().Stats().Counters.FollowerReads.Load() }
 
@@ -22,12 +29,12 @@ func TestFollowerServesTheLatestWriteWithoutWaitingForAHeartbeat(t *testing.T) {
 		for round := range roundCount {
 			s.executeOnce(s.leader, NewPut(leftKey, fmt.Sprint(round)))
 			start := s.Elapsed()
-			s.Equal(fmt.Sprint(round), string(s.executeOnce(s.follower, NewGet(leftKey)).Records[0].Value))
+			s.Equal(fmt.Sprint(round), string(s.executeOnce(s.follower, newFollowerGet(leftKey)).Records[0].Value))
 			s.Less(s.Elapsed()-start, 40*time.Millisecond)
 			s.RunFor(time.Duration(round%2) * 2 * time.Second) // The shard quiesces.
 		}
 		s.EqualValues(roundCount, countFollowerReads(s.follower))
-	}, withOpenGates, withUniformDisks)
+	}, withUniformDisks)
 }
 
 func TestFollowerLeavesToTheLeaderWhatItCannotServe(t *testing.T) {
@@ -46,28 +53,28 @@ func TestFollowerLeavesToTheLeaderWhatItCannotServe(t *testing.T) {
 		s.executeOnce(s.leader, NewPut(leftKey, "1"))
 		for _, limit := range []time.Duration{300 * time.Millisecond, 40 * time.Millisecond} {
 			start := s.Elapsed()
-			s.Equal("1", string(s.executeOnce(s.follower, NewGet(leftKey)).Records[0].Value))
+			s.Equal("1", string(s.executeOnce(s.follower, newFollowerGet(leftKey)).Records[0].Value))
 			s.Less(s.Elapsed()-start, limit)
 		}
 		s.Zero(countFollowerReads(s.follower))
-	}, withOpenGates, withUniformDisks)
+	}, withUniformDisks)
 }
 
 func TestFollowerOfDeposedLeaderServesNoStaleRead(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		replies := s.Network.Hold(func(p *Packet) bool { return p.Message.Replica.GetReadIndexReply() != nil })
-		s.sendOnce(s.follower, NewGet(leftKey))
+		s.sendOnce(s.follower, newFollowerGet(leftKey))
 		s.RunFor(20 * time.Millisecond)
 		s.Network.Drop(func(p *Packet) bool { return p.To == s.follower && isRaftMessage(p) })
 		s.transferLeader(s.parentID, s.other)
 		s.executeThrough(s.other, NewPut(leftKey, "1"))
-		read := s.sendOnce(s.follower, NewGet(leftKey))
+		read := s.sendOnce(s.follower, newFollowerGet(leftKey))
 		s.RunFor(5 * time.Millisecond)
 		replies.Release()
 		if response := s.waitForResponse(read); isDecided(response) {
 			s.Equal("1", string(response.Records[0].Value))
 		}
-	}, withOpenGates, withUniformDisks)
+	}, withUniformDisks)
 }
 
 func TestFollowerServesNoExpiredRecord(t *testing.T) {
@@ -81,8 +88,8 @@ func TestFollowerServesNoExpiredRecord(t *testing.T) {
 		}
 		s.RunFor(1700 * time.Millisecond)
 		resume()
-		s.Zero(s.executeThrough(s.follower, NewGet(seatKey)).Records[0].Version)
-	}, withOpenGates)
+		s.Zero(s.executeThrough(s.follower, newFollowerGet(seatKey)).Records[0].Version)
+	})
 }
 
 func TestFollowerReadAfterDeadlineSettlesUnknownWrite(t *testing.T) {
@@ -94,8 +101,8 @@ func TestFollowerReadAfterDeadlineSettlesUnknownWrite(t *testing.T) {
 		s.leader.Send(write.Request, write.Finish)
 		s.RunFor(10*time.Millisecond + pb.SettleDelay)
 		write.Finish(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN})
-		s.requireUndecided(s.sendOnce(s.follower, NewGet(leftKey)), time.Second)
-	}, withOpenGates)
+		s.requireUndecided(s.sendOnce(s.follower, newFollowerGet(leftKey)), time.Second)
+	})
 }
 
 func TestFollowerThatHasNotAppliedCutoverServesNoStaleRead(t *testing.T) {
@@ -106,25 +113,61 @@ func TestFollowerThatHasNotAppliedCutoverServesNoStaleRead(t *testing.T) {
 		resume := s.suspendBeforeCutover(s.follower, release)
 		s.waitForChildren(split, s.leader, s.other)
 		s.executeThrough(s.leader, NewPut(rightKey, "1"))
-		read := s.sendOnce(s.follower, NewGet(rightKey))
+		read := s.sendOnce(s.follower, newFollowerGet(rightKey))
 		s.requireUndecided(read, 100*time.Millisecond)
 		resume()
 		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
-	}, withOpenGates)
+	})
 }
 
 func TestSnapshotOfLargePartitionIsPinnedByTheLeader(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.put("z#a", "0")
 		s.put("z#b", "0")
-		first := s.executeOnce(s.follower, &pb.Request{Scan: &pb.ScanRequest{Start: []byte("z#a"), Limit: 1, PinSnapshot: true}})
+		first := s.executeOnce(s.follower, &pb.Request{ToFollower: true, Scan: &pb.ScanRequest{Start: []byte("z#a"), Limit: 1, PinSnapshot: true}})
 		s.put("z#a", "1")
 		s.put("z#b", "1")
 		var second *pb.Response
-		s.follower.Send(&pb.Request{Scan: &pb.ScanRequest{Start: first.NextStart, Limit: 1, Cursor: first.Cursor}}, func(r *pb.Response) { second = r })
+		s.follower.Send(&pb.Request{ToFollower: true, Scan: &pb.ScanRequest{Start: first.NextStart, Limit: 1, Cursor: first.Cursor}}, func(r *pb.Response) { second = r })
 		s.WaitUntil("the scan is answered", func() bool { return second != nil })
 		s.Equal("0", string(second.Records[0].Value))
-	}, withOpenGates)
+	})
+}
+
+func TestGatewaySpreadsScansOnlyWhileTheShardIsBusy(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(4), withUniformDisks, withLargeFiles})
+	value := strings.Repeat("x", 256<<10)
+	s.put(leftKey, value)
+	// runScans returns how many of them each follower has served.
+	runScans := func(roundCount, concurrency int) (followerCount, otherCount int64) {
+		followerCount, otherCount = countFollowerReads(s.follower), countFollowerReads(s.other)
+		for range roundCount {
+			servedCount := 0
+			for range concurrency {
+				s.spare.Send(&pb.Request{Scan: &pb.ScanRequest{Start: []byte(leftKey), End: []byte(leftKey + "\x00")}}, func(response *pb.Response) {
+					if len(response.Records) == 1 && string(response.Records[0].Value) == value {
+						servedCount++
+					}
+				})
+			}
+			s.WaitUntil("every scan is served", func() bool { return servedCount == concurrency })
+		}
+		return countFollowerReads(s.follower) - followerCount, countFollowerReads(s.other) - otherCount
+	}
+	followerCount, otherCount := runScans(100, 1)
+	s.Zero(followerCount + otherCount)
+	followerCount, otherCount = runScans(20, 12)
+	s.Greater(min(followerCount, otherCount), int64(30))
+
+	resume := s.other.Freeze()
+	start := s.Elapsed()
+	runScans(10, 12)
+	s.Less(s.Elapsed()-start, time.Second)
+	resume()
+
+	s.RunFor(readspread.Duration)
+	followerCount, otherCount = runScans(1, 12)
+	s.Zero(followerCount + otherCount)
 }
 
 func TestRandomFaultsWithFollowerReads(t *testing.T) {
@@ -132,7 +175,8 @@ func TestRandomFaultsWithFollowerReads(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
-			options.InitialVersion, options.HasSelectingClients = ids.DevelopmentClusterVersion, false
+			options.InitialVersion = ids.MaxClusterVersion
+			withNodeOptions(func(options *node.Options) { options.Config.SpreadsAllReads = true })(&options)
 			c, replyCount := NewCluster(t, options), 0
 			c.Network.Drop(func(p *Packet) bool {
 				if p.Message.Replica.GetReadIndexReply() != nil {
@@ -141,6 +185,9 @@ func TestRandomFaultsWithFollowerReads(t *testing.T) {
 				return false
 			})
 			c.StartWorkload()
+			if c.StartRangeWorkload(); seed%2 == 0 {
+				c.StartTxnWorkload()
+			}
 			c.RunFor(time.Second)
 			require.Positive(t, replyCount)
 			injectRandomFaults(c)

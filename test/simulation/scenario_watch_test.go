@@ -268,9 +268,7 @@ func TestRandomFaultsWithWatchers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			options := drawOptions(seed)
-			if options.InitialVersion = ids.MaxClusterVersion; seed%2 == 0 {
-				withOpenGates(&options) // Followers then start watches too.
-			}
+			options.InitialVersion = ids.MaxClusterVersion
 			withNodeOptions(func(options *node.Options) { options.Config.LogHoldBytes = 1 << 30 })(&options)
 			c, hasTransactions := NewCluster(t, options), seed%3 == 0
 			if c.StartWorkload(); hasTransactions {

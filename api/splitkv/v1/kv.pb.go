@@ -3238,7 +3238,9 @@ type Request struct {
 	// none, and zero if it takes none.
 	RelayAdviceId uint32 `protobuf:"varint,8,opt,name=relay_advice_id,json=relayAdviceId,proto3" json:"relay_advice_id,omitempty"`
 	// The caller does not look for the leader, so it needs routes only if generation is stale.
-	ViaGateway    bool `protobuf:"varint,40,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
+	ViaGateway bool `protobuf:"varint,40,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
+	// The sender has chosen a follower for this read, after Response.spread_reads.
+	ToFollower    bool `protobuf:"varint,70,opt,name=to_follower,json=toFollower,proto3" json:"to_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3364,6 +3366,13 @@ func (x *Request) GetViaGateway() bool {
 	return false
 }
 
+func (x *Request) GetToFollower() bool {
+	if x != nil {
+		return x.ToFollower
+	}
+	return false
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3407,7 +3416,9 @@ type Response struct {
 	// Only between nodes: the locks that a prepare has taken.
 	Participant *TxnParticipant `protobuf:"bytes,52,opt,name=participant,proto3" json:"participant,omitempty"`
 	// Only between nodes: the encoded size of those locks.
-	IntentBytes   uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
+	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
+	// The shard is busy with reads of this kind, so the next ones should go to any of its voters.
+	SpreadReads   bool `protobuf:"varint,70,opt,name=spread_reads,json=spreadReads,proto3" json:"spread_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3608,6 +3619,13 @@ func (x *Response) GetIntentBytes() uint32 {
 		return x.IntentBytes
 	}
 	return 0
+}
+
+func (x *Response) GetSpreadReads() bool {
+	if x != nil {
+		return x.SpreadReads
+	}
+	return false
 }
 
 // RelayAdvice names the nodes through which clients should reach a busy leader.
@@ -4522,7 +4540,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06others\x18\x04 \x03(\v2\x13.splitkv.v1.TxnLinkR\x06others\"l\n" +
 	"\rRestoreStatus\x120\n" +
 	"\x06fences\x18\x01 \x03(\v2\x18.splitkv.v1.RestoreFenceR\x06fences\x12)\n" +
-	"\x05links\x18\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x05links\"\xd1\x04\n" +
+	"\x05links\x18\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x05links\"\xf2\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
@@ -4542,7 +4560,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
 	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\x12\x1f\n" +
 	"\vvia_gateway\x18( \x01(\bR\n" +
-	"viaGateway\"\x86\b\n" +
+	"viaGateway\x12\x1f\n" +
+	"\vto_follower\x18F \x01(\bR\n" +
+	"toFollower\"\xa9\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4570,7 +4590,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
-	"\fintent_bytes\x185 \x01(\rR\vintentBytes\"H\n" +
+	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x12!\n" +
+	"\fspread_reads\x18F \x01(\bR\vspreadReads\"H\n" +
 	"\vRelayAdvice\x12)\n" +
 	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"R\n" +

@@ -1049,6 +1049,7 @@ func (m *Request) CloneVT() *Request {
 	r.RemainingMs = m.RemainingMs
 	r.RelayAdviceId = m.RelayAdviceId
 	r.ViaGateway = m.ViaGateway
+	r.ToFollower = m.ToFollower
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1083,6 +1084,7 @@ func (m *Response) CloneVT() *Response {
 	r.ConflictIndex = m.ConflictIndex
 	r.Participant = m.Participant.CloneVT()
 	r.IntentBytes = m.IntentBytes
+	r.SpreadReads = m.SpreadReads
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2649,6 +2651,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.Resolution.EqualVT(that.Resolution) {
 		return false
 	}
+	if this.ToFollower != that.ToFollower {
+		return false
+	}
 	if !this.DeleteRange.EqualVT(that.DeleteRange) {
 		return false
 	}
@@ -2772,6 +2777,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IntentBytes != that.IntentBytes {
+		return false
+	}
+	if this.SpreadReads != that.SpreadReads {
 		return false
 	}
 	if !this.Mark.EqualVT(that.Mark) {
@@ -5538,6 +5546,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ToFollower {
+		i--
+		if m.ToFollower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Resolution != nil {
 		size, err := m.Resolution.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5700,6 +5720,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.SpreadReads {
+		i--
+		if m.SpreadReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IntentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentBytes))
@@ -7460,6 +7492,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Resolution.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ToFollower {
+		n += 3
+	}
 	if m.DeleteRange != nil {
 		l = m.DeleteRange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7561,6 +7596,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IntentBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentBytes))
+	}
+	if m.SpreadReads {
+		n += 3
 	}
 	if m.Mark != nil {
 		l = m.Mark.SizeVT()
@@ -14335,6 +14373,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToFollower = bool(v != 0)
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeleteRange", wireType)
@@ -15111,6 +15169,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpreadReads = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
@@ -22956,6 +23034,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToFollower = bool(v != 0)
 		case 180:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeleteRange", wireType)
@@ -23726,6 +23824,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpreadReads = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)

@@ -40,7 +40,7 @@ const (
 	FeatureArchive = Feature(ClusterVersion3)
 
 	// FeatureFollowerReads allows a follower to ask its leader for a read index.
-	FeatureFollowerReads = Feature(DevelopmentClusterVersion)
+	FeatureFollowerReads = Feature(ClusterVersion3)
 
 	// FeatureSortedImport allows loads with a durable high-water key.
 	FeatureSortedImport = Feature(ClusterVersion3)

@@ -89,7 +89,8 @@ func collectRequests(out emitter, stats node.Stats) {
 	counters := stats.Counters
 	out.emitCounter("applied_writes_total", "Writes applied by this node as leader.", float64(counters.AppliedWrites.Load()))
 	out.emitCounter("conflicts_total", "Writes whose condition failed.", float64(counters.Conflicts.Load()))
-	out.emitCounter("reads_total", "Read requests served by this node as leader.", float64(counters.Reads.Load()))
+	out.emitCounter("reads_total", "Read requests served by this node.", float64(counters.Reads.Load()))
+	out.emitCounter("follower_reads_total", "Read requests served by this node as follower.", float64(counters.FollowerReads.Load()))
 	out.emitCounter("rejections_total", "Requests that admission control refused.", float64(counters.Rejections.Load()))
 	out.emitGauge("advised_relays", "Nodes through which this one tells its clients to send.", float64(stats.AdvisedRelayCount))
 	out.emitCounter("forwarded_requests_total", "Requests sent on to another node.", float64(stats.ForwardedCount))

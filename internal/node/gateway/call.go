@@ -53,8 +53,8 @@ type call struct {
 	class      admission.Class
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
-	// hasTriedFollower is set once the local follower has been given the call.
-	hasTriedFollower bool
+	// follower is the node whose follower has been given the call, or zero. A call that comes back goes to the leader.
+	follower ids.NodeID
 	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.
 	mustReturn                 bool
 	isDetached, isReclassified bool
@@ -115,6 +115,9 @@ func (c *call) Respond(response *pb.Response) {
 }
 
 func (c *call) sendResponse(response *pb.Response) {
+	if response.SpreadReads && c.forwarder == 0 {
+		c.gateway.busyShards.MarkBusy(c.findRoute().GetShard().ShardID(), c.request, c.gateway.Runtime.Elapsed())
+	}
 	response.Id, response.Routes, response.RelayAdvice = c.request.Id, c.routes, c.advice
 	c.responder.Respond(response)
 }

@@ -65,6 +65,8 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		}
 		local.ExpectHeartbeat()
 		calls = g.submitFollowerReads(local, route, calls)
+	} else if route != nil {
+		calls = g.forwardFollowerReads(route, calls)
 	}
 	// A voter that knows no leader expects one soon; a frozen parent expects its children. A learner knows none during its snapshot.
 	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self).IsVoter()

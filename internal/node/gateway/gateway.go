@@ -25,6 +25,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/transactions"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/readspread"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -75,11 +76,12 @@ type Options struct {
 // Gateway is safe for concurrent use.
 type Gateway struct {
 	Options
-	waiting   waitQueue
-	forwarder forwarder
-	searches  searchLimiter
-	replies   replySender
-	credits   credit.Budget
+	waiting    waitQueue
+	forwarder  forwarder
+	searches   searchLimiter
+	replies    replySender
+	credits    credit.Budget
+	busyShards readspread.Table
 	// Transactions must be set before the first request.
 	Transactions *transactions.Service
 	// DescribeNode, once set, answers other nodes' QueryNode.

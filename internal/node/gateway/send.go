@@ -87,6 +87,9 @@ func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batc
 			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
 			copied.RemainingMs = c.GetDeadline().GetRemainingMs(now)
 			copied.CopyOperation(request)
+			if copied.ToFollower = c.(*call).isSpreadTo(node); copied.ToFollower {
+				copied.Generation = route.Shard.Generation
+			}
 			message.Requests[index], size = copied, size+copied.SizeVT()
 		}
 		pending := &forward{batch: next, node: node, route: route, remaining: count, memoryBytes: size + count*admission.RequestOverheadBytes}
@@ -140,6 +143,9 @@ func (f *forwarder) releaseQueuedCalls() {
 	f.mu.Unlock()
 	for _, queued := range flows {
 		route, now := f.gateway.findRouteLedBy(queued.node, queued.shard), f.gateway.Runtime.Elapsed()
+		if route == nil {
+			route = f.gateway.findSpreadRoute(queued.flowKey, now)
+		}
 		var returned []replica.Call
 		if route != nil {
 			returned = f.releaseFlow(queued, route, now)

@@ -33,6 +33,8 @@ type Call struct {
 	// route, which may be nil, and isDirect are as of the latest Choose.
 	route    *pb.Route
 	isDirect bool
+	// isSpread says that Choose preferred a follower to a usable leader.
+	isSpread bool
 
 	// newestRoute is valid while Selector.RouteUpdateCount equals routeUpdateCount.
 	newestRoute      *pb.Route
@@ -90,6 +92,11 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	}
 	if node == nil {
 		node = s.findLastResort(call.route, now)
+	}
+	call.isSpread = false
+	if call.isDirect && node != nil && node == leader {
+		node = s.chooseReader(call, leader, now)
+		call.isSpread = node != leader
 	}
 	return s.chooseConnection(call, node, now)
 }
@@ -199,14 +206,14 @@ func (s *Selector) BeginAttempt(call *Call, node *Node, now time.Duration) {
 	s.countSent(node, now)
 	s.grant.countRequests(1+call.RequestBytes/bytesPerRequest, now)
 	request := call.Request
-	request.Generation, request.ViaGateway = UnknownGeneration, false
+	request.Generation, request.ViaGateway, request.ToFollower = UnknownGeneration, false, call.isSpread
 	switch {
 	case request.GetRoutes != nil:
 	case call.route == nil:
 		s.pages.unroutedCount++
 	case !call.isDirect:
 		request.Generation, request.ViaGateway = call.route.Shard.Generation, node.release >= ids.Release1
-	case uint64(node.id) == call.route.LeaderNodeId:
+	case uint64(node.id) == call.route.LeaderNodeId || call.isSpread:
 		// Any other node may have become the leader, which only a route would say.
 		request.Generation = call.route.Shard.Generation
 	}
@@ -220,6 +227,9 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	s.recordResponseSize(response, now)
 	for _, route := range response.Routes {
 		hasNewRoute = s.LearnRoute(route) || hasNewRoute
+	}
+	if call != nil && response.SpreadReads {
+		s.busyShards.MarkBusy(call.GetShardID(), call.Request, now)
 	}
 	if call != nil && response.Failure == nil {
 		delete(node.getPrimary().shardFailures, call.GetShardID())

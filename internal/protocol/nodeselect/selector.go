@@ -24,6 +24,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/readspread"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
@@ -109,6 +110,8 @@ type Selector struct {
 	pages routePager
 	paths pathWatcher
 	grant directGrant
+	// busyShards has those whose reads go to any voter.
+	busyShards readspread.Table
 	// gateways are as a node last ranked them.
 	gateways                                         []ids.NodeID
 	homeRepairTime, bulkEndTime, nextLeaderQueryTime time.Duration

@@ -26,11 +26,15 @@ type Config struct {
 	SweepInterval time.Duration
 	// WatchRetention is how long a watch's cursor stays valid, unless the log reaches a limit.
 	WatchRetention time.Duration
+	// SpreadsAllReads reports every shard as busy with reads, so that tests reach follower reads without
+	// load. It is off because those take one more round trip. See journal/follower-reads.md.
+	SpreadsAllReads bool
 }
 
 // WithDefaults fills in the zero fields.
 func (c Config) WithDefaults() Config {
 	return Config{
+		SpreadsAllReads: c.SpreadsAllReads,
 		// An eight-minute cut at 60,000 writes/s records about 10 GiB.
 		SplitBufferDiskBytes:   cmp.Or(c.SplitBufferDiskBytes, 32<<30),
 		AutoSplitBytes:         cmp.Or(c.AutoSplitBytes, 50<<30),

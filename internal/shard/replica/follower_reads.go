@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/reads"
 )
 
@@ -33,12 +31,6 @@ type followerReads struct {
 	isTimerSet bool
 }
 
-// IsFollowerRead reports whether a follower may serve request. Pinned snapshots are the leader's.
-func IsFollowerRead(request *pb.Request) bool {
-	kind := request.Kind()
-	return (kind == pb.KindGet || kind == pb.KindScan) && kv.GetSnapshotID(request) == 0
-}
-
 // AcceptsFollowerReads reports whether SubmitToFollower is likely to serve its calls.
 func (r *Replica) AcceptsFollowerReads() bool {
 	view := r.View()
@@ -46,7 +38,7 @@ func (r *Replica) AcceptsFollowerReads() bool {
 		r.shared.Host.GetClusterVersion().Allows(ids.FeatureFollowerReads) && int64(r.shared.Runtime.Elapsed()) >= r.followerBackoffEnd.Load()
 }
 
-// SubmitToFollower takes ownership of calls, for each of which IsFollowerRead holds.
+// SubmitToFollower takes ownership of calls, for each of which readspread.IsFollowerRead holds.
 func (r *Replica) SubmitToFollower(calls []Call) {
 	r.queue.Post(func() {
 		f := r.getFollowerReads()

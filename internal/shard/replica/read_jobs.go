@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/reads"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/scangarbage"
@@ -79,6 +80,7 @@ type confirmedReads struct {
 	queue    *admission.Queue[Call]
 	flow     admission.Flow
 	jobCount int
+	meter    reads.BusyMeter
 }
 
 // readJob serves reads off the Raft queue.
@@ -90,6 +92,8 @@ type readJob struct {
 	class   readClass
 	// Without mayPin, a read that needs a pinned snapshot or a sweep sets needsLeader, and counts as due.
 	mayPin, needsLeader bool
+	// isBusy makes the first response of each step ask its receiver to spread reads.
+	isBusy bool
 	// These are left for the Raft queue to end.
 	due, expired, failed     []Call
 	servedCount, servedBytes int
@@ -162,6 +166,8 @@ func (e *readExecutor) startJob(calls []Call, now ids.Timestamp) {
 		store: r.applied.store, txns: r.applied.txns, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now},
 	}
 	job.reader.LatestExpiry = r.applied.LatestExpiry
+	job.isBusy = (reads.meter.IsBusy(r.shared.Runtime.Elapsed()) || r.shared.Config.SpreadsAllReads) &&
+		r.applied.Shard.ShardID() != ids.SystemShard && r.shared.Host.GetClusterVersion().Allows(ids.FeatureFollowerReads)
 	reads.jobCount++
 	r.shared.ReadSchedulers[class].Submit(&reads.flow, func() (isDone bool) {
 		r.shared.Runtime.HitFailpoint("read.before")
@@ -171,7 +177,10 @@ func (e *readExecutor) startJob(calls []Call, now ids.Timestamp) {
 			return false
 		}
 		r.queue.Post(func() {
-			reads.jobCount--
+			// Spreading does not speed up a reader that has the shard to itself.
+			if reads.jobCount--; reads.jobCount > 0 || job.servedCount > 1 {
+				reads.meter.AddReads(class == costlyReads, job.servedCount, job.servedBytes, r.shared.Runtime.Elapsed())
+			}
 			e.onJobDone(job)
 		})
 		return true
@@ -215,6 +224,7 @@ func (j *readJob) serveCalls(calls []Call) {
 		case err == nil:
 			servedCount++
 			j.countResponse(response)
+			response.SpreadReads = j.isBusy && servedCount == 1
 			call.Respond(response)
 		case errors.Is(err, kv.ErrExpiryPending):
 			j.due = append(j.due, call)

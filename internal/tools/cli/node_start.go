@@ -96,8 +96,9 @@ leaderships, finishes its requests and exits.`,
 	flags.StringVar(&config.VMClockPath, "vmclock", vmclock.DevicePath, "file with the virtual machine's generation counter")
 	flags.BoolVar(&injectsFaults, "fault-injection", false, "read network faults from standard input")
 	flags.BoolVar(&hasEagerRelays, "eager-relays", false, "send clients through gateways under any load")
+	flags.BoolVar(&config.SpreadsAllReads, "eager-follower-reads", false, "spread reads over the replicas under any load")
 	flags.UintVar(&packetRate, "packet-rate", 0, "cap on the frames sent per second, to model a machine's limit of packets")
-	for _, name := range []string{"seed-dir", "vmclock", "fault-injection", "eager-relays", "packet-rate"} {
+	for _, name := range []string{"seed-dir", "vmclock", "fault-injection", "eager-relays", "eager-follower-reads", "packet-rate"} {
 		flags.Lookup(name).Hidden = true
 	}
 	requireFlags(command, "data-dir")
