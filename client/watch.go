@@ -1,13 +1,13 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -109,6 +109,7 @@ type watch struct {
 	request                 *pb.WatchRequest
 	yield                   func(Changes, error) bool
 	silenceTimeout, backoff time.Duration
+	decoder                 changesDecoder
 }
 
 // runStreams returns nil once the caller has stopped the iteration.
@@ -136,45 +137,69 @@ func (w *watch) runStreams(ctx context.Context) error {
 	}
 }
 
+// runStream returns nil once the caller has stopped the iteration.
 func (w *watch) runStream(ctx context.Context, address string) error {
 	c := w.client
-	channel, err := c.watchChannels.acquire(address, c.dialer.config.TLS)
-	if err != nil {
-		return err
+	channel, id, updates := c.watchChannels.acquire(address, c.dialer.config.TLS, c.ClusterID())
+	defer c.watchChannels.release(channel, id)
+	// The loop waits for one channel alone. A select would lock ctx.Done, which thousands of watches may share.
+	var isInterrupted atomic.Bool
+	interrupt := func() {
+		isInterrupted.Store(true)
+		offerUpdate(updates, nil)
 	}
-	defer c.watchChannels.release(channel)
-	ctx, cancel := context.WithCancel(rpc.WithExpectedIdentity(ctx, rpc.Identity{ClusterID: c.ClusterID()}))
-	defer cancel()
-	silence := time.AfterFunc(w.silenceTimeout, cancel)
+	defer context.AfterFunc(ctx, interrupt)()
+	silence := time.AfterFunc(w.silenceTimeout, interrupt)
 	defer silence.Stop()
-	stream, err := pb.NewWatchClient(channel).Watch(ctx, w.request)
-	for err == nil {
-		var response *pb.WatchResponse
-		if response, err = stream.Recv(); err != nil {
-			break
+	channel.sendCommand(&pb.WatchCommand{WatchId: id, Open: w.request.CloneVT()})
+	for update := <-updates; !isInterrupted.Load() && ctx.Err() == nil; update = <-updates {
+		if silence.Stop(); update.ErrorCode != 0 {
+			return status.Error(codes.Code(update.ErrorCode), update.ErrorMessage)
 		}
-		silence.Stop()
-		w.request.Cursor, w.silenceTimeout, w.backoff = bytes.Clone(response.Cursor), minWatchSilence, minWatchBackoff
-		if !w.yield(convertChanges(response), nil) {
+		changes, cursor, err := w.decoder.decodeChanges(update.Response)
+		if err != nil {
+			return err
+		}
+		w.request.Cursor, w.silenceTimeout, w.backoff = append(w.request.Cursor[:0], cursor...), minWatchSilence, minWatchBackoff
+		if !w.yield(changes, nil) {
 			return nil
 		}
-		silence.Reset(w.silenceTimeout)
+		if silence.Reset(w.silenceTimeout); update.Cost > 0 {
+			channel.sendCommand(&pb.WatchCommand{WatchId: id, AcknowledgedCost: update.Cost})
+		}
 	}
-	if !silence.Stop() {
-		w.silenceTimeout = min(2*w.silenceTimeout, maxWatchSilence)
-	}
-	return err
+	w.silenceTimeout = min(2*w.silenceTimeout, maxWatchSilence)
+	return context.Canceled
 }
 
-func convertChanges(response *pb.WatchResponse) Changes {
-	changes := Changes{
-		Events: make([]Event, len(response.Events)), Cursor: base64.StdEncoding.EncodeToString(response.Cursor), Established: response.Established,
+// changesDecoder reuses the messages into which it decodes a pb.WatchResponse.
+type changesDecoder struct {
+	response pb.WatchResponse
+	event    pb.WatchEvent
+	record   pb.Record
+}
+
+// decodeChanges returns a cursor that aliases encoded.
+func (d *changesDecoder) decodeChanges(encoded []byte) (changes Changes, cursor []byte, _ error) {
+	const eventsField = 1
+	eventCount := 0
+	for field := range rpc.ListFields(encoded) {
+		if field.Number == eventsField {
+			eventCount++
+		}
 	}
-	for index, event := range response.Events {
-		changes.Events[index] = Event{event.Kind, convertRecord(event.Record), string(event.RangeEnd)}
+	changes.Events = make([]Event, 0, eventCount)
+	err := rpc.DecodeRepeatedField(&d.response, encoded, eventsField, func(content []byte) error {
+		d.event, d.record = pb.WatchEvent{Record: &d.record}, pb.Record{}
+		err := d.event.UnmarshalVTUnsafe(content)
+		changes.Events = append(changes.Events, Event{d.event.Kind, convertRecord(&d.record), string(d.event.RangeEnd)})
+		return err
+	})
+	cursor = d.response.Cursor
+	changes.Cursor, changes.Established = base64.StdEncoding.EncodeToString(cursor), d.response.Established
+	if micros := d.response.CompleteBeforeMicros; micros != 0 {
+		changes.CompleteBefore = time.UnixMicro(micros)
 	}
-	if response.CompleteBeforeMicros != 0 {
-		changes.CompleteBefore = time.UnixMicro(response.CompleteBeforeMicros)
-	}
-	return changes
+	*d = changesDecoder{}
+	return changes, cursor, err
 }

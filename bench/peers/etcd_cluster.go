@@ -68,7 +68,7 @@ func (l *etcdLauncher) runTrial(ctx context.Context, options bench.Options) (*be
 	}
 	connect := func(context.Context, int) (bench.Connection, error) {
 		channel, err := rpc.Dial(leader, nil)
-		return newEtcdConnection(channel), err
+		return newEtcdWatchSource(channel), err
 	}
 	return bench.RunOnTarget(ctx, options, bench.Target{
 		ConnectLoad: connect, ConnectBulk: connect,

@@ -61,6 +61,7 @@ func main() {
 		"limit only each trial's overall p99, which ignores etcd's periodic stalls")
 	pflag.Float64Var(&c.etcdRate, "etcd-rate", 12_000, "first rate tried on etcd")
 	pflag.Float64Var(&c.splitkvRate, "splitkv-rate", 120_000, "first rate tried on splitkv")
+	pflag.IntVar(&c.options.WatcherCount, "watchers", 0, "run this many watchers at the first rates, without a search, and print each result as JSON")
 	pflag.IntVar(&c.repeatCount, "repeats", 3, "searches of each store, in alternation")
 	pflag.StringVar(&c.jsonPath, "json", "", "file for every trial and each best run")
 	pflag.Parse()
@@ -99,6 +100,9 @@ func (c *comparison) compareStores(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.options.WatcherCount > 0 {
+		return c.compareWatches(ctx, etcd)
+	}
 	rounds := make([]round, c.repeatCount)
 	for index := range rounds {
 		if rounds[index].Etcd, err = c.findCapacity(ctx, "etcd", c.etcdRate, etcd.runTrial); err != nil {
@@ -116,6 +120,23 @@ func (c *comparison) compareStores(ctx context.Context) error {
 		return err
 	}
 	return os.WriteFile(c.jsonPath, encoded, 0o644)
+}
+
+func (c *comparison) compareWatches(ctx context.Context, etcd *etcdLauncher) error {
+	for trial := range 2 * c.repeatCount {
+		options, store, runTrial := c.options, "etcd", etcd.runTrial
+		if options.Rate = c.etcdRate; trial%2 == 1 {
+			options.Rate, store, runTrial = c.splitkvRate, "splitkv", bench.Run
+		}
+		result, err := runTrial(ctx, options)
+		if err != nil {
+			return fmt.Errorf("%s: %w", store, err)
+		}
+		if err := json.NewEncoder(os.Stdout).Encode(map[string]*bench.Result{store: result}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func buildBinary(ctx context.Context, moduleDirectory, mainPackage, path string) error {

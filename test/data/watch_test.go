@@ -92,6 +92,42 @@ func TestWatchSeesEachIncrementOnceThroughSplitsAndFailures(t *testing.T) {
 	}
 }
 
+func TestStalledWatchDelaysNoOtherOfItsClient(t *testing.T) {
+	// The writes exceed both limits of unacknowledged responses.
+	const smallCount, writeCount = 150, 200
+	store, ctx := connect(t, startCluster(t, 3).Endpoints()...), harness.NewContext(t)
+	startWatch := func() (requireNextVersion func(uint64)) {
+		next, stop := iter.Pull2(store.Watch(ctx, "seat", "seau", client.WatchOptions{}))
+		t.Cleanup(stop)
+		changes, err, _ := next()
+		require.True(t, changes.Established, err)
+		return func(expected uint64) {
+			for len(changes.Events) == 0 {
+				changes, err, _ = next()
+				require.NoError(t, err)
+			}
+			require.Equal(t, expected, changes.Events[0].Version)
+			changes.Events = changes.Events[1:]
+		}
+	}
+	var stalled []func(uint64)
+	for range 8 { // Each selects one of three nodes.
+		stalled = append(stalled, startWatch())
+	}
+	prompt, versions := startWatch(), make([]uint64, writeCount)
+	for index := range versions {
+		version, err := store.Put(ctx, "seat", make([]byte, index/smallCount*(128<<10)))
+		require.NoError(t, err)
+		versions[index] = version
+		prompt(version)
+	}
+	for _, requireNextVersion := range stalled {
+		for _, version := range versions {
+			requireNextVersion(version)
+		}
+	}
+}
+
 func TestWatchCommandResumesFromItsCursor(t *testing.T) {
 	cluster := startCluster(t, 1)
 	run := func(arguments ...string) harness.Result { return harness.RunOn(t, cluster, arguments...) }

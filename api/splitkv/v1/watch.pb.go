@@ -287,6 +287,193 @@ func (x *WatchEvent) GetRangeEnd() []byte {
 	return nil
 }
 
+// WatchCommand closes its watch unless it has open or acknowledged_cost.
+type WatchCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller chooses it, and uses it only once in a call.
+	WatchId uint64        `protobuf:"varint,1,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
+	Open    *WatchRequest `protobuf:"bytes,2,opt,name=open,proto3" json:"open,omitempty"`
+	// The cost of a WatchUpdate that the caller has processed.
+	AcknowledgedCost uint32 `protobuf:"varint,3,opt,name=acknowledged_cost,json=acknowledgedCost,proto3" json:"acknowledged_cost,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WatchCommand) Reset() {
+	*x = WatchCommand{}
+	mi := &file_api_splitkv_v1_watch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchCommand) ProtoMessage() {}
+
+func (x *WatchCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_watch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchCommand.ProtoReflect.Descriptor instead.
+func (*WatchCommand) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_watch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WatchCommand) GetWatchId() uint64 {
+	if x != nil {
+		return x.WatchId
+	}
+	return 0
+}
+
+func (x *WatchCommand) GetOpen() *WatchRequest {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *WatchCommand) GetAcknowledgedCost() uint32 {
+	if x != nil {
+		return x.AcknowledgedCost
+	}
+	return 0
+}
+
+type WatchBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Updates       []*WatchUpdate         `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchBatch) Reset() {
+	*x = WatchBatch{}
+	mi := &file_api_splitkv_v1_watch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchBatch) ProtoMessage() {}
+
+func (x *WatchBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_watch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
+func (*WatchBatch) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_watch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WatchBatch) GetUpdates() []*WatchUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+type WatchUpdate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	WatchId uint64                 `protobuf:"varint,1,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
+	// An encoded WatchResponse.
+	Response []byte `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	// Unless it is zero, the caller must acknowledge it. A watch pauses, and delays no
+	// other, once 128 responses or 4 MiB have followed the last acknowledged update.
+	Cost uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Unless it is zero, the watch has ended with this gRPC status.
+	ErrorCode     uint32 `protobuf:"varint,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchUpdate) Reset() {
+	*x = WatchUpdate{}
+	mi := &file_api_splitkv_v1_watch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchUpdate) ProtoMessage() {}
+
+func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_watch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
+func (*WatchUpdate) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_watch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WatchUpdate) GetWatchId() uint64 {
+	if x != nil {
+		return x.WatchId
+	}
+	return 0
+}
+
+func (x *WatchUpdate) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *WatchUpdate) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *WatchUpdate) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *WatchUpdate) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 var File_api_splitkv_v1_watch_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_watch_proto_rawDesc = "" +
@@ -314,9 +501,24 @@ const file_api_splitkv_v1_watch_proto_rawDesc = "" +
 	"\bKIND_PUT\x10\x02\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x03\x12\x0f\n" +
 	"\vKIND_EXPIRE\x10\x04\x12\x16\n" +
-	"\x11KIND_DELETE_RANGE\x10\xb4\x012G\n" +
+	"\x11KIND_DELETE_RANGE\x10\xb4\x01\"\x84\x01\n" +
+	"\fWatchCommand\x12\x19\n" +
+	"\bwatch_id\x18\x01 \x01(\x04R\awatchId\x12,\n" +
+	"\x04open\x18\x02 \x01(\v2\x18.splitkv.v1.WatchRequestR\x04open\x12+\n" +
+	"\x11acknowledged_cost\x18\x03 \x01(\rR\x10acknowledgedCost\"?\n" +
+	"\n" +
+	"WatchBatch\x121\n" +
+	"\aupdates\x18\x01 \x03(\v2\x17.splitkv.v1.WatchUpdateR\aupdates\"\x9c\x01\n" +
+	"\vWatchUpdate\x12\x19\n" +
+	"\bwatch_id\x18\x01 \x01(\x04R\awatchId\x12\x1a\n" +
+	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\rR\x04cost\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage2\x8a\x01\n" +
 	"\x05Watch\x12>\n" +
-	"\x05Watch\x12\x18.splitkv.v1.WatchRequest\x1a\x19.splitkv.v1.WatchResponse0\x01B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"\x05Watch\x12\x18.splitkv.v1.WatchRequest\x1a\x19.splitkv.v1.WatchResponse0\x01\x12A\n" +
+	"\tWatchMany\x12\x18.splitkv.v1.WatchCommand\x1a\x16.splitkv.v1.WatchBatch(\x010\x01B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_watch_proto_rawDescOnce sync.Once
@@ -331,25 +533,32 @@ func file_api_splitkv_v1_watch_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_watch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_splitkv_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_splitkv_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_splitkv_v1_watch_proto_goTypes = []any{
 	(WatchEvent_Kind)(0),  // 0: splitkv.v1.WatchEvent.Kind
 	(*WatchRequest)(nil),  // 1: splitkv.v1.WatchRequest
 	(*WatchResponse)(nil), // 2: splitkv.v1.WatchResponse
 	(*WatchEvent)(nil),    // 3: splitkv.v1.WatchEvent
-	(*Record)(nil),        // 4: splitkv.v1.Record
+	(*WatchCommand)(nil),  // 4: splitkv.v1.WatchCommand
+	(*WatchBatch)(nil),    // 5: splitkv.v1.WatchBatch
+	(*WatchUpdate)(nil),   // 6: splitkv.v1.WatchUpdate
+	(*Record)(nil),        // 7: splitkv.v1.Record
 }
 var file_api_splitkv_v1_watch_proto_depIdxs = []int32{
 	3, // 0: splitkv.v1.WatchResponse.events:type_name -> splitkv.v1.WatchEvent
 	0, // 1: splitkv.v1.WatchEvent.kind:type_name -> splitkv.v1.WatchEvent.Kind
-	4, // 2: splitkv.v1.WatchEvent.record:type_name -> splitkv.v1.Record
-	1, // 3: splitkv.v1.Watch.Watch:input_type -> splitkv.v1.WatchRequest
-	2, // 4: splitkv.v1.Watch.Watch:output_type -> splitkv.v1.WatchResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 2: splitkv.v1.WatchEvent.record:type_name -> splitkv.v1.Record
+	1, // 3: splitkv.v1.WatchCommand.open:type_name -> splitkv.v1.WatchRequest
+	6, // 4: splitkv.v1.WatchBatch.updates:type_name -> splitkv.v1.WatchUpdate
+	1, // 5: splitkv.v1.Watch.Watch:input_type -> splitkv.v1.WatchRequest
+	4, // 6: splitkv.v1.Watch.WatchMany:input_type -> splitkv.v1.WatchCommand
+	2, // 7: splitkv.v1.Watch.Watch:output_type -> splitkv.v1.WatchResponse
+	5, // 8: splitkv.v1.Watch.WatchMany:output_type -> splitkv.v1.WatchBatch
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_watch_proto_init() }
@@ -364,7 +573,7 @@ func file_api_splitkv_v1_watch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_watch_proto_rawDesc), len(file_api_splitkv_v1_watch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

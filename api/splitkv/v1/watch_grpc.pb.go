@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Watch_Watch_FullMethodName = "/splitkv.v1.Watch/Watch"
+	Watch_Watch_FullMethodName     = "/splitkv.v1.Watch/Watch"
+	Watch_WatchMany_FullMethodName = "/splitkv.v1.Watch/WatchMany"
 )
 
 // WatchClient is the client API for Watch service.
@@ -29,6 +30,8 @@ type WatchClient interface {
 	// Watch streams each committed change of a range once. Any node serves it. It fails with OUT_OF_RANGE if the
 	// next changes are no longer kept. After UNAVAILABLE or RESOURCE_EXHAUSTED, resume from the last cursor.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// WatchMany carries any number of watches in one call, which costs both ends far less than a call for each.
+	WatchMany(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchCommand, WatchBatch], error)
 }
 
 type watchClient struct {
@@ -58,6 +61,19 @@ func (c *watchClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Watch_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
+func (c *watchClient) WatchMany(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchCommand, WatchBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Watch_ServiceDesc.Streams[1], Watch_WatchMany_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchCommand, WatchBatch]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Watch_WatchManyClient = grpc.BidiStreamingClient[WatchCommand, WatchBatch]
+
 // WatchServer is the server API for Watch service.
 // All implementations must embed UnimplementedWatchServer
 // for forward compatibility.
@@ -65,6 +81,8 @@ type WatchServer interface {
 	// Watch streams each committed change of a range once. Any node serves it. It fails with OUT_OF_RANGE if the
 	// next changes are no longer kept. After UNAVAILABLE or RESOURCE_EXHAUSTED, resume from the last cursor.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// WatchMany carries any number of watches in one call, which costs both ends far less than a call for each.
+	WatchMany(grpc.BidiStreamingServer[WatchCommand, WatchBatch]) error
 	mustEmbedUnimplementedWatchServer()
 }
 
@@ -77,6 +95,9 @@ type UnimplementedWatchServer struct{}
 
 func (UnimplementedWatchServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedWatchServer) WatchMany(grpc.BidiStreamingServer[WatchCommand, WatchBatch]) error {
+	return status.Error(codes.Unimplemented, "method WatchMany not implemented")
 }
 func (UnimplementedWatchServer) mustEmbedUnimplementedWatchServer() {}
 func (UnimplementedWatchServer) testEmbeddedByValue()               {}
@@ -110,6 +131,13 @@ func _Watch_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Watch_WatchServer = grpc.ServerStreamingServer[WatchResponse]
 
+func _Watch_WatchMany_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(WatchServer).WatchMany(&grpc.GenericServerStream[WatchCommand, WatchBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Watch_WatchManyServer = grpc.BidiStreamingServer[WatchCommand, WatchBatch]
+
 // Watch_ServiceDesc is the grpc.ServiceDesc for Watch service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +150,12 @@ var Watch_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Watch",
 			Handler:       _Watch_Watch_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "WatchMany",
+			Handler:       _Watch_WatchMany_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "api/splitkv/v1/watch.proto",

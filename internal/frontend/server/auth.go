@@ -48,7 +48,8 @@ var accessTable = map[string]access{
 	pb.KV_Txn_FullMethodName:         writeAccess,
 	pb.KV_DeleteRange_FullMethodName: writeAccess,
 
-	pb.Watch_Watch_FullMethodName: readAccess,
+	pb.Watch_Watch_FullMethodName:     readAccess,
+	pb.Watch_WatchMany_FullMethodName: readAccess,
 
 	pb.Admin_GetCluster_FullMethodName:     inspectAccess,
 	pb.Admin_GetNode_FullMethodName:        inspectAccess,

@@ -83,7 +83,7 @@ func (s *Server) admitStream(service any, stream grpc.ServerStream, info *grpc.S
 	switch info.FullMethod {
 	case pb.KV_Stream_FullMethodName:
 		receiver.maxBytes = rpc.MaxMessageBytes
-	case pb.Watch_Watch_FullMethodName:
+	case pb.Watch_Watch_FullMethodName, pb.Watch_WatchMany_FullMethodName:
 		receiver.maxBytes = maxUnaryKVBytes
 	}
 	charged := chargedStream{stream, receiver.receiveSingle}

@@ -19,6 +19,9 @@ type changeBatch struct {
 	byKey []int
 	// rangeDeletes has the positions of those events, which byKey omits.
 	rangeDeletes []int
+	// selectedEvents follow selectedPosition, unless its index is zero.
+	selectedPosition position
+	selectedEvents   []*pb.WatchEvent
 }
 
 func newChangeBatch(reply *peerpb.WatchReply) *changeBatch {
@@ -37,11 +40,21 @@ func newChangeBatch(reply *peerpb.WatchReply) *changeBatch {
 	return b
 }
 
-// selectEvents returns the events that follow p, in log order.
-func (b *changeBatch) selectEvents(p positions) (events []*pb.WatchEvent) {
+// selectEvents returns the events that follow p, in log order. The result is shared, and has no spare capacity.
+func (b *changeBatch) selectEvents(p positions) []*pb.WatchEvent {
+	if len(p) > 1 || p[0].index == 0 {
+		return b.searchEvents(p)
+	}
+	if last := &b.selectedPosition; last.index != p[0].index || !bytes.Equal(last.Start, p[0].Start) || !bytes.Equal(last.End, p[0].End) {
+		b.selectedPosition, b.selectedEvents = p[0], b.searchEvents(p)
+	}
+	return b.selectedEvents
+}
+
+func (b *changeBatch) searchEvents(p positions) (events []*pb.WatchEvent) {
 	within := p.getRange()
 	first, _ := slices.BinarySearchFunc(b.byKey, within.Start, func(index int, key []byte) int { return bytes.Compare(b.Events[index].Record.Key, key) })
-	selected := slices.Clone(b.rangeDeletes)
+	selected := append(make([]int, 0, 32), b.rangeDeletes...)
 	for _, index := range b.byKey[first:] {
 		key := b.Events[index].Record.Key
 		if !within.Contains(key) {
@@ -52,6 +65,7 @@ func (b *changeBatch) selectEvents(p positions) (events []*pb.WatchEvent) {
 		}
 	}
 	slices.Sort(selected)
+	events = slices.Grow(events, len(selected))
 	for _, index := range selected {
 		event := b.Events[index]
 		if event.Kind != pb.WatchEvent_KIND_DELETE_RANGE {
@@ -65,7 +79,7 @@ func (b *changeBatch) selectEvents(p positions) (events []*pb.WatchEvent) {
 			}
 		}
 	}
-	return events
+	return slices.Clip(events)
 }
 
 // advancePositions moves p, in place, past the batch.

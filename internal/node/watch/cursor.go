@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sort"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -76,12 +78,18 @@ func newCursorCodec(clusterID string, request *pb.WatchRequest) cursorCodec {
 }
 
 func (c cursorCodec) encode(p positions) []byte {
-	cursor := &statepb.WatchCursor{}
-	for _, next := range p {
-		cursor.Positions = append(cursor.Positions, &statepb.WatchCursor_Position{Start: next.Start, Index: uint64(next.index), NodeIds: next.nodeIDs})
+	const positionsField = 1 // of statepb.WatchCursor
+	encoded := make([]byte, 0, 24)
+	for count, next := range p {
+		stored := statepb.WatchCursor_Position{Index: uint64(next.index), NodeIds: next.nodeIDs}
+		if count > 0 { // The request has the first.
+			stored.Start = next.Start
+		}
+		size := stored.SizeVT()
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, positionsField, protowire.BytesType), uint64(size))
+		encoded = append(encoded, make([]byte, size)...)
+		_, _ = stored.MarshalToSizedBufferVT(encoded) // cannot fail, and fills the end
 	}
-	cursor.Positions[0].Start = nil  // The request has it.
-	encoded, _ := cursor.MarshalVT() // cannot fail
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Update(c.seed, crc32.IEEETable, encoded))
 }
 

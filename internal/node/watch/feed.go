@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// followInterval separates the queries of a feed that is current, so that each reply serves many entries.
-	followInterval = 5 * time.Millisecond
+	// The queries of a feed that is current are apart, so that each reply serves many entries. A reply
+	// takes time for each subscription, so the interval grows with their number, within these bounds.
+	minFollowInterval, maxFollowInterval = 5 * time.Millisecond, 10 * time.Millisecond
+	followIntervalPerSubscription        = 10 * time.Microsecond
 	// A feed leaves a replica whose latest entry is over maxSourceLag old.
 	maxSourceLag = 2 * time.Second
 	// A query for the log's end that is unanswered after hedgeDelay also goes to the other replicas. Its
@@ -37,6 +39,8 @@ type feed struct {
 	feedKey
 	// subscriptions may also have some that have left, until the next query.
 	subscriptions []*subscription
+	// isSorted means that subscriptions is in key order, in which those of one range share their selection of events.
+	isSorted bool
 	// source is the node to ask first.
 	source ids.NodeID
 
@@ -63,6 +67,10 @@ func (f *feed) sendQuery() {
 	}
 	// Followers of the log's end all need the oldest position. The others take turns.
 	if f.first = f.subscriptions[0]; f.kind == peerpb.WatchQuery_KIND_FOLLOW {
+		if !f.isSorted {
+			slices.SortStableFunc(f.subscriptions, func(a, b *subscription) int { return bytes.Compare(a.positions[0].Start, b.positions[0].Start) })
+			f.isSorted = true
+		}
 		f.first = slices.MinFunc(f.subscriptions, func(a, b *subscription) int {
 			return cmp.Compare(a.positions.getOldest().index, b.positions.getOldest().index)
 		})
@@ -166,7 +174,8 @@ func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 		if members := reply.Shard.Replicas; h.GetClusterTime().Sub(ids.Timestamp(reply.LogTimeMicros)) > maxSourceLag {
 			f.source = members[h.Runtime.Uint64()%uint64(len(members))].NodeID()
 		}
-		if delay := f.sendTime + followInterval - now; delay > 0 {
+		interval := min(max(time.Duration(len(f.subscriptions))*followIntervalPerSubscription, minFollowInterval), maxFollowInterval)
+		if delay := f.sendTime + interval - now; delay > 0 {
 			h.postAfter(delay, f.sendQuery)
 			return
 		}
@@ -216,21 +225,20 @@ func (f *feed) applyStart(s *subscription, changes *changeBatch) {
 
 func (f *feed) applyChanges(s *subscription, changes *changeBatch) {
 	h, shard, through := f.hub, changes.Shard.Range(), ids.Index(changes.ThroughIndex)
-	inside := s.positions
-	if !shard.Covers(inside.getRange()) {
-		inside = inside.intersect(shard)
-	}
-	if len(inside) == 0 || !changes.covered.Covers(inside.getRange()) {
-		return
+	inside, isCovered := s.positions, changes.covered.Covers(s.positions.getRange())
+	if !isCovered {
+		if inside = inside.intersect(shard); len(inside) == 0 || !changes.covered.Covers(inside.getRange()) {
+			return
+		}
 	}
 	if index := inside.getOldest().index; index < ids.Index(f.query.AfterIndex) || index > through || !s.watcher.addEvents(changes.selectEvents(inside)) {
 		return
 	}
 	// The keys of other shards stay with this feed, for a later query.
-	if whole := s.positions.getRange(); len(shard.End) > 0 && whole.Contains(shard.End) {
+	if whole := s.positions.getRange(); !isCovered && len(shard.End) > 0 && whole.Contains(shard.End) {
 		h.assignFeed(s.splitAt(shard.End), f.feedKey)
 	}
-	if !shard.Contains(s.positions[0].Start) {
+	if !isCovered && !shard.Contains(s.positions[0].Start) {
 		s = s.splitAt(shard.Start)
 	}
 	s.positions, s.logTime, s.search = changes.advancePositions(s.positions), max(s.logTime, ids.Timestamp(changes.LogTimeMicros)), sourceSearch{}

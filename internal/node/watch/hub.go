@@ -109,6 +109,6 @@ func (h *Hub) assignFeed(s *subscription, key feedKey) {
 		h.queue.Post(f.sendQuery)
 	}
 	if s.feed != f {
-		s.feed, f.subscriptions = f, append(f.subscriptions, s)
+		s.feed, f.subscriptions, f.isSorted = f, append(f.subscriptions, s), false
 	}
 }

@@ -122,6 +122,9 @@ func (s *subscription) splitAt(boundary []byte) *subscription {
 
 // joinSubscriptions undoes the divisions between the pages of existing records.
 func (w *Watcher) joinSubscriptions() {
+	if len(w.subscriptions) < 2 {
+		return
+	}
 	var last *subscription
 	w.subscriptions = slices.DeleteFunc(w.subscriptions, func(s *subscription) bool {
 		if last == nil || last.feed != s.feed || s.feed.kind != peerpb.WatchQuery_KIND_FOLLOW ||
@@ -168,7 +171,10 @@ func (w *Watcher) addEvents(events []*pb.WatchEvent) bool {
 		w.suspend()
 		return false
 	}
-	w.pending, w.pendingBytes = append(w.pending, events...), w.pendingBytes+byteCount
+	if len(w.pending) > 0 {
+		events = append(w.pending, events...)
+	}
+	w.pending, w.pendingBytes = events, w.pendingBytes+byteCount
 	w.account.Add(byteCount)
 	return true
 }

@@ -116,3 +116,8 @@ func mergeFields(message Message, fields []byte) error {
 	}
 	return message.UnmarshalVTUnsafe(fields)
 }
+
+// DecodeRepeatedField passes each element of the field with number to decodeElement, and merges all other fields into message.
+func DecodeRepeatedField(message Message, data []byte, number protowire.Number, decodeElement func([]byte) error) error {
+	return decodeFields(message, data, 1<<number, func(_ protowire.Number, content []byte) error { return decodeElement(content) })
+}

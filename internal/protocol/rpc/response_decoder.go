@@ -9,7 +9,12 @@ import (
 	"github.com/finchline/splitkv/internal/base/slab"
 )
 
-const batchResponsesField = 1
+const (
+	batchResponsesField  = 1
+	responseRecordsField = 7
+	// minSlabResponseBytes is the least size of a response whose records share allocations.
+	minSlabResponseBytes = 8 << 10
+)
 
 var responseSlabs = sync.Pool{New: func() any { return new(sharedSlabs[slab.Slab[pb.Response]]) }}
 
@@ -19,7 +24,7 @@ type ResponseDecoder struct{ pb.ResponseBatch }
 // UnmarshalVTUnsafe implements Message.
 func (d *ResponseDecoder) UnmarshalVTUnsafe(data []byte) error {
 	if len(data) > maxSharedBatchBytes {
-		return d.ResponseBatch.UnmarshalVTUnsafe(data)
+		return DecodeRepeatedField(&d.ResponseBatch, data, batchResponsesField, d.decodeLargeResponse)
 	}
 	shared := responseSlabs.Get().(*sharedSlabs[slab.Slab[pb.Response]])
 	defer responseSlabs.Put(shared)
@@ -28,5 +33,17 @@ func (d *ResponseDecoder) UnmarshalVTUnsafe(data []byte) error {
 		response := responses.New()
 		d.Responses = append(d.Responses, response)
 		return response.UnmarshalVTUnsafe(content)
+	})
+}
+
+func (d *ResponseDecoder) decodeLargeResponse(content []byte) error {
+	response, records := &pb.Response{}, slab.Slab[pb.Record]{}
+	if d.Responses = append(d.Responses, response); len(content) < minSlabResponseBytes {
+		return response.UnmarshalVTUnsafe(content)
+	}
+	return DecodeRepeatedField(response, content, responseRecordsField, func(encoded []byte) error {
+		record := records.New()
+		response.Records = append(response.Records, record)
+		return record.UnmarshalVTUnsafe(encoded)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -26,6 +27,11 @@ const (
 	// maxExpiryDelay is how long after the end of its TTL an expiry may be logged.
 	maxExpiryDelay = time.Second
 )
+
+// WatchSource is a Connection that supports Options.WatcherCount.
+type WatchSource interface {
+	Watch(ctx context.Context, start, end string, options client.WatchOptions) iter.Seq2[client.Changes, error]
+}
 
 // WatchResult describes the events of all watchers.
 type WatchResult struct {
@@ -65,12 +71,16 @@ func (r *run) startWatchers(ctx context.Context) (*watcherGroup, error) {
 	g := &watcherGroup{run: r, completeBeforeMicros: make([]atomic.Int64, watcherCount)}
 	g.stop = func() { cancel(); tasks.Wait(); connections.closeAll() }
 	stores, ranges := connections.listOpened(), r.onSales.sales[0].SelectSections(watcherCount)
+	if watcherCount == 1 {
+		all := r.onSales.sales[0].SelectSections(maxWatcherCount)
+		ranges[0].End = all[len(all)-1].End
+	}
 	for index, keyRange := range ranges {
 		sectionWatcherCount := (watcherCount - index + len(ranges) - 1) / len(ranges)
 		g.sections = append(g.sections, watchedSection{keyRange, watchcheck.NewSection(sectionWatcherCount, &r.onSales.report)})
 	}
 	for index := range watcherCount {
-		tasks.Go(func() { g.runWatcher(ctx, stores[index%len(stores)].(*client.Client), index) })
+		tasks.Go(func() { g.runWatcher(ctx, stores[index%len(stores)].(WatchSource), index) })
 	}
 	if err := g.waitUntilComplete(ctx, time.UnixMicro(1)); err != nil {
 		g.stop()
@@ -79,7 +89,7 @@ func (r *run) startWatchers(ctx context.Context) (*watcherGroup, error) {
 	return g, nil
 }
 
-func (g *watcherGroup) runWatcher(ctx context.Context, store *client.Client, index int) {
+func (g *watcherGroup) runWatcher(ctx context.Context, store WatchSource, index int) {
 	section := g.sections[index%len(g.sections)]
 	for changes, err := range store.Watch(ctx, string(section.Start), string(section.End), client.WatchOptions{IncludeExisting: true}) {
 		if err != nil {

@@ -70,7 +70,7 @@ func (f *onSaleFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.ScannerCount, "scanners", 0, "callers that each scan 1,500 rows as soon as their last scan ends")
 	flags.Float64Var(&f.ScanRate, "scan-rate", 0, "scans of 1,500 rows per second during the surge")
 	flags.DurationVar(&f.ScanTimeout, "scan-timeout", f.ScanTimeout, "timeout of those scans")
-	flags.IntVar(&f.WatcherCount, "watchers", 0, "watchers of one section each, whose events are checked and timed")
+	flags.IntVar(&f.WatcherCount, "watchers", 0, "watchers of one section each, or 1 of the whole sale; their events are checked and timed")
 	flags.StringVar(&f.Mix, "mix", f.Mix, "traffic: "+strings.Join(workload.ListMixNames(), ", "))
 	flags.Uint64Var(&f.Seed, "seed", 0, "selects keys, values and arrivals (default random)")
 	flags.StringVar(&f.KeyPrefix, "key-prefix", "", "start of every key; must be unused (default made from the seed)")

@@ -23,7 +23,7 @@ type Section struct {
 	keys       []string
 	keyIndexes map[string]int
 	// watcherRows has each watcher's map of the range, by key index, and finalRows that of the final scan.
-	watcherRows []map[int]row
+	watcherRows [][]row
 	finalRows   map[int]row
 	puts        map[putID]put
 	statistics  Statistics
@@ -78,9 +78,7 @@ func recordLag(lags *hdrhistogram.Histogram, micros int64, count int) {
 // NewSection returns a Section that adds its violations to report.
 func NewSection(watcherCount int, report *checker.Report) *Section {
 	s := &Section{report: report, keyIndexes: map[string]int{}, finalRows: map[int]row{}, puts: map[putID]put{}, statistics: NewStatistics()}
-	for range watcherCount {
-		s.watcherRows = append(s.watcherRows, map[int]row{})
-	}
+	s.watcherRows = make([][]row, watcherCount)
 	return s
 }
 
@@ -89,6 +87,9 @@ func (s *Section) internKey(key string) int {
 	if !exists {
 		index = len(s.keys)
 		s.keyIndexes[key], s.keys = index, append(s.keys, key)
+		for watcherIndex, rows := range s.watcherRows {
+			s.watcherRows[watcherIndex] = append(rows, row{})
+		}
 	}
 	return index
 }
@@ -113,9 +114,9 @@ func (s *Section) RecordAcknowledgement(key string, version uint64, acknowledgem
 func (s *Section) ApplyEvents(watcherIndex int, events []client.Event, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	rows := s.watcherRows[watcherIndex]
 	for _, event := range events {
 		keyIndex := s.internKey(event.Key)
+		rows := s.watcherRows[watcherIndex]
 		previous, next := rows[keyIndex], row{version: event.Version, checksum: crc32.ChecksumIEEE(event.Value), isPresent: true}
 		isInOrder := true
 		switch event.Kind {

@@ -1,0 +1,7 @@
+package splitkvv1
+
+// A watch of WatchMany pauses once it has reached one of these limits.
+const (
+	MaxUnacknowledgedWatchResponses = 128
+	MaxUnacknowledgedWatchBytes     = 4 << 20
+)
