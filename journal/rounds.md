@@ -63,6 +63,14 @@ Below 125,000 writes/s nothing was paced, so a node made entries as fast as its 
 
 So 16 ms is used only with at least two busy shards for each core.
 
+| The same nodes; 46aac38, then the final build | CPU, us | Packets | p50 / p99, ms |
+|---|---|---|---|
+| 16 shards at 2,000/s, as on one of the fleet's nodes | 239; 91 | 3.9; 1.1 | 3.8 / 7.8; **9.2 / 15.0** |
+| At 200/s | 1,197; 567 | 10.7; 3.9 | 2.5 / 5.8; **6.9 / 11.7** |
+| One shard at 20/s, three alternating pairs | | | p50 of 3.1, 3.6, 3.9; 3.1, 3.0, 3.2 |
+
+**Where cores were spare, rounds double the latency.** Such a node still switches threads about 80 times a round. Running a round's tasks on one worker should remove most of those, and was not tried.
+
 ## Blocking callers
 
 Callers that wait for each response lose throughput to any interval. Their requests arrive in one part of a round, which a second poll of the sockets shows.
