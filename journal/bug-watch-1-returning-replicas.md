@@ -12,3 +12,7 @@ Nothing is fixed. `TestKnownBugCursorIsLostWhenAllReplicasMoveAwayAndBack` repro
 
 - Keep retained entries under an ID of their own in the node's log. That needs a new kind of log record.
 - Copy the held log to the new replica after it serves. That also covers removed and rebuilt nodes, but costs the traffic.
+
+## ARCHIVE-1
+
+The archive uploads from the same logs, so the same moves during an outage of its store leave a gap, although no node has failed or reached a limit. In `TestKnownBugArchiveHasGapWhenAllReplicasMoveAwayAndBack`, a restore into the gap is refused, and one after the new base is right. Either option above would fix both bugs. Refusing such moves would not: they can be repairs, which must not wait for the archive.

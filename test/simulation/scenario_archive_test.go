@@ -21,6 +21,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/objectstore/objectstoretest"
 	"github.com/finchline/splitkv/internal/shard/piece"
 	"github.com/finchline/splitkv/internal/tools/pointintime"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const (
@@ -136,6 +137,29 @@ func TestArchiveCatchesUpFromRemovedReplicasAfterOutage(t *testing.T) {
 	for _, m := range c.Machines {
 		require.Less(t, m.Node().Stats().LogBytes, int64(2<<20), "%s still holds archived entries", m.Name)
 	}
+}
+
+func TestKnownBugArchiveHasGapWhenAllReplicasMoveAwayAndBack(t *testing.T) {
+	t.Parallel()
+	c := newArchivedCluster(t, Options{Seed: *firstSeed, NodeCount: 6})
+	c.startArchive(secondsPerDay, secondsPerDay)
+	c.store.IsUnavailable.Store(true)
+	c.putValue("p02#a", "during")
+	c.RunFor(2 * maxRestoreError)
+	during := c.Now()
+	for range 2 {
+		c.moveAllReplicas(t, "p02#")
+		c.RunFor(10 * time.Second) // until the removed replicas are destroyed
+	}
+	c.store.IsUnavailable.Store(false)
+	c.waitUntilArchived()
+	c.requireRestoredValue(0, "p02#a", "during")
+	_, err := c.restoreAt(during, keys.Range{})
+	hasGap := errors.Is(err, pointintime.ErrGap)
+	if !hasGap {
+		c.requireRestoredValue(during, "p02#a", "during")
+	}
+	knownbugs.ExpectFailure(t, "ARCHIVE-1", hasGap, fmt.Sprint(err))
 }
 
 func TestOutageBeyondLogLimitLeavesGapAndNewBase(t *testing.T) {
