@@ -43,6 +43,8 @@ type run struct {
 	clients      []*client.Client
 	unaryClients []pb.KVClient
 	start        time.Time
+	// extraSteps are repeated beside the standard workload.
+	extraSteps []func()
 
 	lastWriteID, childCount atomic.Int64
 	histories               [partitionCount]partitionHistory
@@ -126,7 +128,7 @@ func (r *run) logEvent(name string, detail any) {
 }
 
 func (r *run) recordAndCheck(injectFault func()) {
-	steps := []func(){injectFault, r.runCommand, r.runCommand, r.takeBackup, r.splitRangePartitions}
+	steps := append([]func(){injectFault, r.runCommand, r.runCommand, r.takeBackup, r.splitRangePartitions}, r.extraSteps...)
 	for range workerCount {
 		steps = append(steps, func() {
 			r.sendRequest()
