@@ -90,7 +90,7 @@ func New(limits Limits) *Budget {
 		UnsyncedLogBytes:  getShare(4, 256<<20),
 		LogIndexBytes:     getShare(4, 4<<30),
 		Requests:          NewPool(getShare(12, 1<<30)),
-		Responses:         NewPool(getShare(7, 512<<20)),
+		Responses:         NewPool(getShare(7, 512<<20)).addOverdraft(),
 		Streams:           NewPool(getShare(5, 1<<30)),
 		Queues:            NewPool(getShare(8, 512<<20)),
 		Retries:           NewPool(getShare(5, 1<<30)),

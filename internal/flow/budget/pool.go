@@ -13,6 +13,8 @@ const (
 	// An Account may hold freeMultiple times the free bytes of its Pool. So one alone
 	// gets three quarters, n large ones get equal parts, and 1/(3n+1) stays free.
 	freeMultiple = 3
+	// Of what is left of an overdraft, an Account may hold that divided by overdraftDivisor.
+	overdraftDivisor = 4
 )
 
 // Pool is a share of memory that many Accounts use. It is safe for concurrent use.
@@ -21,6 +23,8 @@ type Pool struct {
 	shareBytes            int64
 	limitBytes, usedBytes atomic.Int64
 	reservationMutex      sync.Mutex
+	// overdraftBytes extend the limit for Accounts that hold little, so that many large ones cannot lock them out.
+	overdraftBytes int64
 }
 
 // NewPool returns an empty Pool.
@@ -29,6 +33,14 @@ func NewPool(shareBytes int64) *Pool {
 	p.limitBytes.Store(shareBytes)
 	return p
 }
+
+// addOverdraft adds a quarter of the pool's share, and returns p.
+func (p *Pool) addOverdraft() *Pool {
+	p.overdraftBytes = p.shareBytes / 4
+	return p
+}
+
+func (p *Pool) getFreeBytes() int64 { return p.limitBytes.Load() - p.usedBytes.Load() }
 
 // GetUsage returns the bytes that Accounts hold, and the limit.
 func (p *Pool) GetUsage() (usedBytes, limitBytes int64) {
@@ -87,7 +99,10 @@ func (a *Account) HasRoom(byteCount int) bool {
 	if used+int64(byteCount) < allowanceBytes {
 		return used >= 0
 	}
-	freeBytes := a.pool.limitBytes.Load() - a.pool.usedBytes.Load()
+	freeBytes := a.pool.getFreeBytes()
+	if used < allowanceBytes {
+		freeBytes += a.pool.overdraftBytes
+	}
 	return int64(byteCount) <= freeBytes && used <= freeMultiple*freeBytes
 }
 
@@ -108,5 +123,6 @@ func (a *Account) TryAdd(byteCount int) bool {
 // CanKeep reports whether the pool can hold byteCount more bytes at all. It is for
 // the result of work that began after HasRoom.
 func (a *Account) CanKeep(byteCount int) bool {
-	return a.usedBytes.Load()+int64(byteCount) < allowanceBytes || a.pool.usedBytes.Load() < a.pool.limitBytes.Load()
+	totalBytes, freeBytes := a.usedBytes.Load()+int64(byteCount), a.pool.getFreeBytes()
+	return totalBytes < allowanceBytes || freeBytes > 0 || totalBytes <= (freeBytes+a.pool.overdraftBytes)/overdraftDivisor
 }

@@ -8,15 +8,23 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/budget"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestKnownBugSlowReadersLeaveNoRoomForScan(t *testing.T) {
+func TestSlowReadersLeaveRoomForAnotherClient(t *testing.T) {
+	for _, readerCount := range []int{8, 50, 500} {
+		other := addSlowReaders(t, readerCount)
+		require.True(t, other.unsent.HasRoom(pb.MaxSnapshotReadBytes), "a scan beside %d readers", readerCount)
+		require.True(t, other.unsent.CanKeep(pb.MaxValueBytes/2), "a large get beside %d readers", readerCount)
+	}
+}
+
+// addSlowReaders lets steady readers of large records take all the memory that they can, and returns another connection.
+func addSlowReaders(t *testing.T, readerCount int) *connection {
 	set := newConnectionSet(budget.New(budget.Limits{MemoryBytes: budget.MinMemoryBytes}), startServer(t, nil, nil).refusals)
 	socket, _ := net.Pipe()
-	scanner := set.add(socket)
-	require.True(t, scanner.unsent.HasRoom(pb.MaxSnapshotReadBytes))
-	readers := make([]*authenticatedConn, 8)
+	other := set.add(socket)
+	require.True(t, other.unsent.HasRoom(pb.MaxSnapshotReadBytes))
+	readers := make([]*authenticatedConn, readerCount)
 	for index := range readers {
 		readers[index] = &authenticatedConn{Conn: discardingConn{socket}, connection: set.add(socket)}
 	}
@@ -32,5 +40,5 @@ func TestKnownBugSlowReadersLeaveNoRoomForScan(t *testing.T) {
 		}
 		set.sweep(0)
 	}
-	knownbugs.ExpectFailure(t, "LOAD-37", !scanner.unsent.HasRoom(pb.MaxSnapshotReadBytes), "8 slow readers left no room for another client's scan")
+	return other
 }
