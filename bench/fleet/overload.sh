@@ -7,7 +7,7 @@ set -uo pipefail
 # CAPACITY is in requests a second, of which LOAD_FACTOR times as many are offered for OVERLOAD_SECONDS.
 : "${CAPACITY:=0}" "${LOAD_FACTOR:=2}" "${MIN_GOODPUT_SHARE:=0.9}" "${OVERLOAD_SECONDS:=300}" "${CALLER_COUNT:=6000}"
 # An operator splits the shard SPLIT_DELAY seconds into the overload, if that is set.
-: "${SPLIT_DELAY:=}" "${SALE_MIB:=256}" "${PRELOAD_SECONDS:=20}" "${SURGE_AT:=3}"
+: "${SPLIT_DELAY:=}" "${SALE_MIB:=256}" "${PRELOAD_SECONDS:=40}" "${SURGE_AT:=3}"
 DURATION=$((SURGE_AT + OVERLOAD_SECONDS + 5))
 # shellcheck source=bench/fleet/local_fleet.sh
 source "$(dirname "$0")/local_fleet.sh"
