@@ -64,7 +64,9 @@ func (k *connectionCheck) sampleSocket(attemptTimeout, now time.Duration) {
 		return
 	}
 	k.sample.IsProcessLate = k.sender.isLate(now)
-	progressTime, unacknowledgedBytes := k.transfer.sampleSocket(k.sender.socket, k.silenceStart, attemptTimeout/4, now)
+	state := socket.GetSendState()
+	k.sample.Segments = nodeselect.SegmentCounts{SentCount: state.SegmentCount, RetransmittedCount: state.RetransmissionCount}
+	progressTime, unacknowledgedBytes := k.transfer.sampleSocket(k.sender.socket, state, k.silenceStart, attemptTimeout/4, now)
 	k.sample.IsTransferring, k.unacknowledgedBytes = progressTime != 0 && now-progressTime < getMaxTransferGap(attemptTimeout), unacknowledgedBytes
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const stalledWriteCount = 500
@@ -118,4 +120,15 @@ func TestSaturatedSharedDownlinkCausesNoRepeat(t *testing.T) {
 	f.advanceClock(3 * time.Second)
 	require.Zero(t, f.countRepeats())
 	require.EqualValues(t, 3, f.Stats().DialCount)
+}
+
+// TCP's backoff can keep a connection on such a link silent until the client closes it.
+func TestKnownBugLongSilenceOfSharedDownlinkRepeatsWrites(t *testing.T) {
+	f := newStalledFixture(t)
+	f.pauseNodes(1, 2)
+	f.deliverResponse(200 * time.Millisecond)
+	f.pauseNodes(0)
+	f.advanceClock(4500 * time.Millisecond)
+	const budgetCount = stalledWriteCount/10 + 10
+	knownbugs.ExpectFailure(t, "LOAD-34", f.countRepeats() > budgetCount, fmt.Sprintf("%d of %d writes were repeated", f.countRepeats(), stalledWriteCount))
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -34,7 +35,7 @@ type transferMeter struct {
 
 // sampleSocket follows silenceStart, since which no complete frame has arrived. It returns
 // the time of the last progress, and how many bytes have just been found unacknowledged for a whole interval.
-func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, now time.Duration) (progressTime time.Duration, unacknowledgedBytes uint64) {
+func (m *transferMeter) sampleSocket(socket *rpc.Conn, state eventloop.SendState, silenceStart, interval, now time.Duration) (progressTime time.Duration, unacknowledgedBytes uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if silenceStart != m.silenceStart {
@@ -49,7 +50,6 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 		return m.progressTime, 0
 	}
 	// The kernel of a paused node acknowledges too, but it leaves no byte waiting for a whole interval until it stops.
-	state := socket.Socket.GetSendState()
 	acknowledgedBytes, writtenBytes := state.AcknowledgedBytes, state.WrittenBytes
 	if m.acknowledgedBytes+minTransferBytes <= acknowledgedBytes && acknowledgedBytes < m.writtenBytes {
 		m.recordProgress(int(acknowledgedBytes-m.acknowledgedBytes), int(writtenBytes-acknowledgedBytes), m.sendSampleTime, now)

@@ -20,6 +20,6 @@ else
     (select($split_seconds > 0) | "The split took \(1000 * $split_seconds | round) ms"),
     "\($violation_count) violations; p99 of the drivers' send delay \(map(.send_delay_p99_ms) | max | round) ms",
     if $goodput >= $min_share * $capacity and $unknown_count + $background_failure_count + $violation_count == 0 and $split_seconds <= 2
-      and ($after | get_worst_ms(.p50_ms)) <= 2 * ($before | get_worst_ms(.p50_ms))
+      and ($after | get_worst_ms(.p50_ms)) <= 10 + ($before | get_worst_ms(.p50_ms))
     then "PASS" else "FAIL", ("" | halt_error(1)) end
 end

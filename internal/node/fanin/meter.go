@@ -90,7 +90,8 @@ func (m *Meter) CountLed(requestCount, advisableCount int) {
 func (m *Meter) GetAdvice() Advice { return *m.advice.Load() }
 
 // Tick keeps the advice current. The caller runs it at least once in each sampleInterval.
-func (m *Meter) Tick(now time.Duration) {
+// A node that isSlow publishes the highest rate, so that its clients prefer their other home.
+func (m *Meter) Tick(isSlow bool, now time.Duration) {
 	interval := now - m.sampleTime
 	if interval < sampleInterval {
 		return
@@ -105,6 +106,9 @@ func (m *Meter) Tick(now time.Duration) {
 	advice := &Advice{MinDirectRate: uint32(min(clusterRate/m.config.MaxDirectClients, batchingRate))}
 	if ledRate := m.led.takeSample(interval); ledRate >= m.config.SurgeRate {
 		advice.LeaderRate = uint32(ledRate)
+	}
+	if isSlow {
+		advice.LeaderRate = pb.SlowNodeRate
 	}
 	m.advice.Store(advice)
 	m.updateRelayAdvice(interval)

@@ -48,9 +48,9 @@ type call struct {
 	cost int32
 	// localForward is set while a leader on this node holds the call with credit.
 	localForward *localForward
-	// creditWait is the call's age when it last left a flow's queue. Until then it had a leader.
-	creditWait time.Duration
-	class      admission.Class
+	// creditWait is the call's total time in the queues of flows, during which it had a leader. It joined the last at queueTime.
+	creditWait, queueTime time.Duration
+	class                 admission.Class
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
 	// follower is the node whose follower has been given the call, or zero. A call that comes back goes to the leader.
@@ -153,7 +153,7 @@ func (c *call) hasSenderCredit() bool { return c.forwarder != 0 && !c.isReclassi
 // checkSlowNode follows the call's departure from a leader on this node. Forwarding
 // a slow leader's backlog would send all of it through the slow node twice more.
 func (c *call) checkSlowNode() {
-	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
+	c.mustReturn = c.request.Generation != 0 && c.gateway.isSlow()
 }
 
 // fail ends a call that no leader answered, with the best known routes.

@@ -161,6 +161,9 @@ func (t *flowTable) enqueueCalls(f *flow, calls []replica.Call, now time.Duratio
 	if f.queue == nil {
 		f.queue, t.queued = admission.NewSenderQueue[replica.Call](t.pool), append(t.queued, f)
 	}
+	for _, c := range calls {
+		c.(*call).queueTime = now
+	}
 	return f.queue.Push(calls, now)
 }
 
@@ -174,14 +177,20 @@ func (f *flow) releaseCalls(now time.Duration) (batches []batch, refusals []refu
 		return isSent
 	}, now)
 	f.recordBacklog()
-	for _, c := range calls {
-		c.(*call).creditWait = now - c.(*call).arrival
-	}
+	addCreditWaits(calls, now)
 	for len(calls) > 0 {
 		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())], now)
 		batches, calls = append(batches, next), calls[len(next.calls):]
 	}
 	return batches, refusals
+}
+
+// addCreditWaits takes and returns calls that have left a queue.
+func addCreditWaits(calls []replica.Call, now time.Duration) []replica.Call {
+	for _, c := range calls {
+		c.(*call).creditWait += now - c.(*call).queueTime
+	}
+	return calls
 }
 
 // removeIdleFlows forgets the flows without calls or an overload, whose credit would grow stale.

@@ -153,11 +153,11 @@ func (f *forwarder) releaseQueuedCalls() {
 		// After a failed send, no reply would release the rest.
 		if route == nil || len(returned) > 0 {
 			f.mu.Lock()
-			returned = append(returned, queued.queue.RemoveAll()...)
+			returned = append(returned, addCreditWaits(queued.queue.RemoveAll(), now)...)
 			f.mu.Unlock()
 		}
 		for _, c := range returned {
-			if c.(*call).creditWait = now - c.(*call).arrival; queued.node == f.gateway.Self {
+			if queued.node == f.gateway.Self {
 				c.(*call).checkSlowNode()
 			}
 		}

@@ -162,6 +162,7 @@ func (s *Socket) GetSendState() (state SendState) {
 			queuedBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
 			state = SendState{
 				AcknowledgedBytes: info.Bytes_acked, WrittenBytes: info.Bytes_acked + uint64(queuedBytes),
+				SegmentCount: info.Data_segs_out, RetransmissionCount: info.Total_retrans,
 				OutOfOrderBytes:   min(uint64(info.Sacked)*uint64(info.Snd_mss), uint64(queuedBytes)),
 				WindowLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond, RoundTripTime: time.Duration(info.Rtt) * time.Microsecond,
 			}

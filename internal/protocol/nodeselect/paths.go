@@ -11,9 +11,10 @@ import (
 
 // Slow is not dead. A node answers every request, and says so if it reaches no leader, so a late
 // response is no reason to repeat or to dial. It only causes a ping, which waits in the same
-// sockets and links as the requests, but in no shard's queue. There is one rule for leaving a
-// path: its ping is still unanswered, and a later ping on another connection has overtaken it.
-// A busy shard, a busy client and a saturated downlink that all connections share cannot meet it.
+// sockets and links as the requests, but in no shard's queue. A client leaves a path
+// if its ping is still unanswered, and a later ping on another connection has overtaken it; or if
+// it loses packets, and another is prompt. A busy shard, a busy client and a saturated downlink
+// that all connections share meet neither condition.
 //
 // With the default AttemptTimeout, the first ping leaves 125 ms after the
 // request, the second at 250 ms, and the client leaves at 375 ms.
@@ -64,6 +65,7 @@ type pathState struct {
 	// pongTime and roundTrip are those of the last ping or handshake that was answered.
 	pongTime, roundTrip time.Duration
 	lastCheckTime       time.Duration
+	loss                lossMeter
 	// hasPromptAlternative says that the ping that overtook this one met no queue.
 	isOvertaken, hasPromptAlternative bool
 }
@@ -82,6 +84,7 @@ type PathSample struct {
 	IsProcessLate bool
 	// IsTransferring says that a large frame is crossing the link.
 	IsTransferring bool
+	Segments       SegmentCounts
 }
 
 // PathAction says what to do about a connection.
@@ -98,9 +101,15 @@ type PathAction struct {
 // GetPingDelay returns how long a response or a ping may take before the client acts.
 func (s *Selector) GetPingDelay() time.Duration { return s.options.AttemptTimeout / 8 }
 
-func (s *Selector) getCheckTime(path *pathState) time.Duration {
-	if path.pingTime != 0 {
+func (s *Selector) getCheckTime(node *Node) time.Duration {
+	path := &node.path
+	switch {
+	case path.pingTime != 0:
 		return path.lastCheckTime + s.GetPingDelay()/2
+	case node.mayBeLossy(max(path.markTime, path.lastCheckTime)):
+		return max(path.markTime+s.GetPingDelay(), path.lastCheckTime+s.GetPingDelay()/2)
+	case s.isBusy(): // Such clients are few, and a check sends nothing before nextPingTime.
+		return max(path.markTime, path.lastCheckTime) + s.GetPingDelay()
 	}
 	return max(path.markTime+s.GetPingDelay(), path.nextPingTime)
 }
@@ -112,7 +121,7 @@ func (s *Selector) countSent(node *Node, now time.Duration) {
 	if path.markTime == 0 {
 		path.markCount, path.markTime, path.silenceStart = path.sentCount, now, now
 	}
-	if s.paths.nextTime = min(s.paths.nextTime, s.getCheckTime(path)); !node.isWatched {
+	if s.paths.nextTime = min(s.paths.nextTime, s.getCheckTime(node)); !node.isWatched {
 		node.isWatched, s.paths.nodes = true, append(s.paths.nodes, node)
 	}
 }
@@ -147,7 +156,7 @@ func (s *Selector) TakeDueChecks(now time.Duration) (due []*Node) {
 		return !node.isWatched
 	})
 	for _, node := range s.paths.nodes {
-		checkTime := s.getCheckTime(&node.path)
+		checkTime := s.getCheckTime(node)
 		if checkTime <= now {
 			due, checkTime = append(due, node), now+s.GetPingDelay()/2
 		}
@@ -160,7 +169,7 @@ func (s *Selector) TakeDueChecks(now time.Duration) (due []*Node) {
 func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (action PathAction) {
 	path, delay := &node.path, s.GetPingDelay()
 	switch {
-	case path.markTime == 0 || now < s.getCheckTime(path):
+	case path.markTime == 0 || now < s.getCheckTime(node):
 		return action
 	case sample.IsProcessLate:
 		// A process that is short of CPU would otherwise spend the rest of it on pings and dials.
@@ -168,24 +177,37 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 			path.pingTime, path.lastCheckTime = path.pingTime+now-path.lastCheckTime, now
 		}
 		return action
+	}
+	path.lastCheckTime = now
+	path.loss.addSample(sample.Segments, now)
+	switch {
 	case path.pingTime == 0:
 		path.silenceStart = max(path.silenceStart, now-delay) // This process may have been paused.
-		return PathAction{PingTarget: s.beginPing(node, now)}
+		// A quiet client needs the segments of further pings to tell loss from chance.
+		if now >= path.nextPingTime || node.mayBeLossy(now) && !node.isLossy(now) {
+			return PathAction{PingTarget: s.beginPing(node, now)}
+		}
 	case sample.IsTransferring:
 		path.silenceStart = now
 	}
-	path.lastCheckTime = now
 	if now-path.silenceStart >= s.getCloseTimeout(node, now) {
 		node.closures.recordEvent(now)
 		return PathAction{MustClose: true}
 	}
-	if hasRequests := path.sentCount-path.answeredCount > 1; hasRequests && !path.isOvertaken && now-path.pingTime >= delay {
-		action.PingTarget = s.comparePaths(node, now)
+	unansweredCount, isPingLate := path.sentCount-path.answeredCount, node.IsAwaitingPong() && now-path.pingTime >= delay
+	if !path.isOvertaken && (unansweredCount > 1 || !node.IsAwaitingPong()) {
+		if isPingLate {
+			action.PingTarget = s.comparePaths(node, now)
+		}
+		if node.isLossy(now) && !path.isOvertaken && action.PingTarget == nil {
+			action.PingTarget = s.leaveLossyPath(node, now)
+		}
 		action.IsLeft = path.isOvertaken
 	}
-	// A lossy link is never silent for long, and its pings get through in the end.
-	isCheap := s.isBusy() && path.hasPromptAlternative && path.sentCount-path.answeredCount <= maxCheapRepeatCount
-	action.MayRepeat = path.isOvertaken && (isCheap || s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout)
+	// A slow or lossy link is never silent for long, and its pings get through in the end.
+	isCheap := (node.isLossy(now) || s.isBusy()) && path.hasPromptAlternative && unansweredCount <= maxCheapRepeatCount
+	action.MayRepeat = path.isOvertaken && (isCheap || isPingLate && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout))
+	path.isOvertaken = path.isOvertaken && node.IsAwaitingPong() // Only a pong would clear it.
 	return action
 }
 
@@ -204,9 +226,6 @@ func (s *Selector) getCloseTimeout(node *Node, now time.Duration) time.Duration 
 
 func (s *Selector) beginPing(node *Node, now time.Duration) *Node {
 	node.path.pingTime, node.path.lastCheckTime, node.path.nextPingTime = now, now, now+s.options.AttemptTimeout/2
-	if s.isBusy() { // Such clients are few.
-		node.path.nextPingTime = now + s.GetPingDelay()
-	}
 	s.countSent(node, now)
 	return node
 }
@@ -259,10 +278,11 @@ func (n *Node) IsAwaitingResponse() bool { return n.path.answeredCount != n.path
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
 // ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
-// still hold it, so that spends the budget, unless the node has been silent for a whole AttemptTimeout,
-// which a queue on a shared link does not explain.
+// still hold it, so that spends the budget, unless another path is prompt and this one is lossy, calls itself
+// slow, or has been silent for a whole AttemptTimeout. A queue on a shared link does not explain that.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
-	return now-path.silenceStart >= timeout && path.hasPromptAlternative ||
-		(call.RequestBytes <= MaxCheapRepeatBytes || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
+	isCheap, isImpaired := call.RequestBytes <= MaxCheapRepeatBytes, call.Node.isLossy(now) || call.Node.getLeaderRate(now) == pb.SlowNodeRate
+	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && isImpaired) ||
+		(isCheap || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
 }

@@ -22,6 +22,8 @@ type pathCase struct {
 	// isAnswering makes the first home deliver a response every 100 ms.
 	isAnswering bool
 	sample      PathSample
+	// lossShare of the first home's segments, one each 20 ms, are retransmissions.
+	lossShare float64
 }
 
 const stalledCallCount = 100
@@ -50,7 +52,11 @@ func (c pathCase) run(t *testing.T, duration time.Duration) (run pathRun) {
 			}
 		}
 		for _, node := range f.TakeDueChecks(f.now) {
-			action := f.CheckPath(node, c.sample, f.now)
+			sample := c.sample
+			if count := (f.now - start) / (20 * time.Millisecond); node == first {
+				sample.Segments = SegmentCounts{SentCount: uint32(count), RetransmittedCount: uint32(c.lossShare * float64(count))}
+			}
+			action := f.CheckPath(node, sample, f.now)
 			if target := action.PingTarget; target != nil {
 				if run.pingCount, pongTimes[target] = run.pingCount+1, f.now+c.otherRoundTrip; target == first {
 					pongTimes[target] = f.now + c.firstRoundTrip
@@ -72,10 +78,12 @@ func TestSlownessAloneCausesOnlyPings(t *testing.T) {
 		pathCase
 		maxPingCount int
 	}{
-		"busy shard":              {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond}, 7},
-		"all paths are slow":      {pathCase{firstRoundTrip: time.Second, otherRoundTrip: 800 * time.Millisecond}, 13},
-		"all paths are saturated": {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Hour, isAnswering: true}, 3},
-		"client is short of CPU":  {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsProcessLate: true}}, 0},
+		"busy shard":                 {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond}, 7},
+		"busy shard and mild loss":   {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond, lossShare: 0.05}, 7},
+		"loss on a full shared link": {pathCase{firstRoundTrip: 200 * time.Millisecond, otherRoundTrip: 200 * time.Millisecond, lossShare: 0.4}, 17},
+		"all paths are slow":         {pathCase{firstRoundTrip: time.Second, otherRoundTrip: 800 * time.Millisecond}, 13},
+		"all paths are saturated":    {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Hour, isAnswering: true}, 3},
+		"client is short of CPU":     {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsProcessLate: true}}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := test.run(t, 3500*time.Millisecond)
@@ -103,6 +111,14 @@ func TestSlowLinkIsLeftWithinBudget(t *testing.T) {
 	require.InDelta(t, 1250*time.Millisecond, run.firstRepeatTime, float64(50*time.Millisecond))
 	require.Equal(t, 10, run.repeatCount, "a new client's budget")
 	require.Zero(t, run.closeTime)
+}
+
+func TestLossyPathIsLeftAlthoughItsPingsArePrompt(t *testing.T) {
+	run := pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond, lossShare: 0.4}.run(t, 2*time.Second)
+	require.InDelta(t, 315*time.Millisecond, run.leaveTime, float64(10*time.Millisecond))
+	require.Equal(t, run.leaveTime, run.firstRepeatTime)
+	require.Equal(t, stalledCallCount, run.repeatCount)
+	require.Zero(t, run.dialCount)
 }
 
 func TestOnlyConnectionIsRedialedLessAndLessOften(t *testing.T) {
