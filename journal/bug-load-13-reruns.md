@@ -41,3 +41,7 @@ burst of concurrent cuts, probably of splits that reached their cutover before t
 
 **Tests.** `TestConcurrentSplitsCutOneAtATime`, `TestStalledOrAbortedSplitBlocksNoOtherCut` and `TestVerifyYieldsOnBusyCore` fail without the fix.
 `taskset -c 0-2 go test ./test/benchmark -v -run TestKnownBugConcurrentVerifiedSplitsPauseWrites -saturate` shows the rest in some runs. It depends on the machine.
+
+**Why it stopped reproducing.** On three cores that nothing else uses, `--rate 500` leaves enough CPU: the pauses were 0.4 and 0.7 s. At `--rate 2000`,
+which saturates them, they were 1.4 and 2.9 s, with no failed request. So the bug stays open, and its test now uses that rate. In those two runs the
+driver, on the same cores, was itself 2.5 and 4.0 s late at p99, and the disk was shared; no control without splits was run.

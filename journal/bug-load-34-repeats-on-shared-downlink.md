@@ -1,6 +1,7 @@
 # LOAD-34: on a slow downlink that all nodes share, clients repeat most writes
 
 This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
+What is left is the closure of a connection after 4 s of silence, which `TestKnownBugLongSilenceOfSharedDownlinkRepeatsWrites` shows. Each attempt below to postpone it prolonged an ordinary fault, so no fourth was made.
 
 **Found by** the model tester of afc3444, on real processes. Eight Go clients sent 32,000 increments, and all responses shared
 600 kbit/s for 11 s. They sent 13,870 to 27,976 repeats, and up to 1,697 writes ended as unknown. Before that commit, they sent

@@ -84,6 +84,8 @@ Local closed loops over three nodes of one core, six alternating pairs, thousand
 
 ## What stayed
 
+[standing-overload.md](standing-overload.md) has since deleted the leader's rules, and has later results than the sections below.
+
 Credits replaced the pacing of a backlog's replay. They do not replace the leader's rules for requests that reach it directly: the overload rule, shedding before decoding, and late refusals, each of which has a [measured gain](admission.md#retry-storms). **Failed:** deleting the 200 ms that an unstated timeout counts as. Small writes then waited 2.6 s beside a flood of `SetTTL` on a large value, which suggests that they also do if the flood states a long timeout.
 
 ## Results on the fleet

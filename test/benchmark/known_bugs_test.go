@@ -32,6 +32,6 @@ func TestBacklogOfStallFailsNoRequest(t *testing.T) {
 }
 
 func TestKnownBugConcurrentVerifiedSplitsPauseWrites(t *testing.T) {
-	result := runSaturating(t, "--shard-size 1MiB --onsales 34 --shards 34 --rate 500 --base-rate 100 --duration 12s --verify")
+	result := runSaturating(t, "--shard-size 1MiB --onsales 34 --shards 34 --rate 2000 --base-rate 100 --duration 12s --verify")
 	knownbugs.ExpectFailure(t, "LOAD-13", result.MaxWritePauseMs > 2000, fmt.Sprint("writes paused for ", result.MaxWritePauseMs, " ms"))
 }

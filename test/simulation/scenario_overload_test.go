@@ -8,6 +8,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // A leader's core takes receiveCost for each forwarded request, served or not, and serviceCost more for each that it serves.
@@ -119,4 +120,17 @@ func TestOverloadedShardReportsItsDemandAndSplitsPromptly(t *testing.T) {
 		s.stopSurge(load)
 		s.Len(load.outcomeCounts, 1, "every write applies: %v", load.outcomeCounts)
 	}, withNodeCount(6), withUniformDisks)
+}
+
+func TestKnownBugSlowSyncInOverloadOutlastsShortTimeouts(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(6), withUniformDisks})
+	defer s.limitCore(s.leader)()
+	load := s.startSurge(2*coreWritesPerSecond, 200*time.Millisecond)
+	s.RunFor(500 * time.Millisecond)
+	resumeFollower, resumeOther := s.follower.Stall("raftlog.before-sync"), s.other.Stall("raftlog.before-sync")
+	s.RunFor(160 * time.Millisecond)
+	resumeFollower()
+	resumeOther()
+	s.stopSurge(load)
+	knownbugs.ExpectFailure(t, "SURGE-5", load.lateCount > 0, fmt.Sprint(load.lateCount, " writes were answered after their timeout"))
 }

@@ -1,12 +1,14 @@
 package nodeselect
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // pathRun is what a client did about the unanswered calls on its first home.
@@ -111,6 +113,12 @@ func TestSlowLinkIsLeftWithinBudget(t *testing.T) {
 	require.InDelta(t, 1250*time.Millisecond, run.firstRepeatTime, float64(50*time.Millisecond))
 	require.Equal(t, 10, run.repeatCount, "a new client's budget")
 	require.Zero(t, run.closeTime)
+}
+
+// The node has not yet found itself slow, which can take it over 2 s.
+func TestKnownBugRequestsBeyondBudgetStayOnCappedGateway(t *testing.T) {
+	run := pathCase{firstRoundTrip: 3 * time.Second, otherRoundTrip: time.Millisecond, isAnswering: true}.run(t, 2*time.Second)
+	knownbugs.ExpectFailure(t, "LOAD-3", run.repeatCount < stalledCallCount, fmt.Sprintf("%d of %d requests had left after 2 s", run.repeatCount, stalledCallCount))
 }
 
 func TestLossyPathIsLeftAlthoughItsPingsArePrompt(t *testing.T) {
