@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/tap"
@@ -22,15 +23,37 @@ const (
 	maxEarlyRefusalTimeout = defaultUnaryTimeout
 	// A node that keeps up may still read minLateWait late, behind one goroutine that Go has yet to preempt.
 	minLateWait = 20 * time.Millisecond
+	// A node that holds over busyCallsPerCore calls for each core yields up to maxExtraYields times more for each read.
+	busyCallsPerCore, maxExtraYields = 512, 16
 )
 
 var kvMethodPrefix = "/" + pb.KV_ServiceDesc.ServiceName + "/"
 
+// readPacer gives the unary calls that a node holds priority over new ones. It is safe for concurrent use.
+type readPacer struct {
+	yielder   env.Yielder
+	callCount atomic.Int64
+	// busyCallCount is constant.
+	busyCallCount int64
+}
+
+// waitForTurn does nothing if p is nil. Calls that wait for credit are not runnable, so after one
+// yield a saturated node would read faster than it serves. A stalled shard leaves the cores idle, and delays no read.
+func (p *readPacer) waitForTurn() {
+	if p == nil {
+		return
+	}
+	p.yielder.Yield()
+	for count := 0; count < maxExtraYields && p.callCount.Load() > p.busyCallCount; count++ {
+		p.yielder.YieldAfter(0)
+	}
+}
+
 // socketBacklog measures how long a gRPC connection's bytes wait to be read. It belongs to the connection's reader.
 type socketBacklog struct {
 	countUnreadBytes func() int
-	// yielder is nil until the first call of the KV service, so an operator's connection never waits.
-	yielder *env.Yielder
+	// pacer is nil until the first call of the KV service, so an operator's connection never waits.
+	pacer *readPacer
 	// The last bytes read, and markedBytes more, had arrived by markTime.
 	markTime    time.Time
 	markedBytes int
@@ -57,7 +80,7 @@ func (b *socketBacklog) recordRead(byteCount int) {
 		}
 		b.isEmpty = b.markedBytes == 0
 	}
-	b.yielder.Yield()
+	b.pacer.waitForTurn()
 }
 
 // isLate reports whether a call with timeout, in the last bytes read, must be refused.
@@ -77,7 +100,7 @@ func (s *Server) refuseLateCall(ctx context.Context, call *tap.Info) (context.Co
 		return ctx, nil
 	}
 	backlog := &getCaller(ctx).backlog
-	backlog.yielder = &s.grpcYielder
+	backlog.pacer = &s.grpcReads
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline || call.FullMethodName == pb.KV_Stream_FullMethodName {
 		return ctx, nil

@@ -28,7 +28,7 @@ func newBackloggedCaller() *backloggedCaller {
 
 func (c *backloggedCaller) readAfter(delay time.Duration, byteCount, unreadBytes int) {
 	time.Sleep(delay)
-	c.unreadBytes, c.backlog.yielder = unreadBytes, nil
+	c.unreadBytes, c.backlog.pacer = unreadBytes, nil
 	c.backlog.recordRead(byteCount)
 }
 

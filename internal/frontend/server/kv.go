@@ -129,7 +129,9 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request, partial *p
 		return nil, err
 	}
 	start := time.Now()
+	k.server.grpcReads.callCount.Add(1)
 	response := executeUnary(ctx, node, request, partial)
+	k.server.grpcReads.callCount.Add(-1)
 	if response == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}

@@ -19,6 +19,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -28,7 +29,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -105,7 +105,7 @@ type Server struct {
 	// serveFrames takes ownership of a ProtocolKV connection.
 	serveFrames func(*rpc.Conn, *authenticatedConn)
 	connections *connectionSet
-	grpcYielder env.Yielder
+	grpcReads   readPacer
 
 	// draining ends when Shutdown begins, and stopped when it waits no longer.
 	draining, stopped context.Context
@@ -122,6 +122,7 @@ func New(options Options) *Server {
 		options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert),
 		refusals: newRefusalLog(options.Logger),
 	}
+	s.grpcReads.busyCallCount = int64(busyCallsPerCore * runtime.GOMAXPROCS(0))
 	s.connections = newConnectionSet(options.Budget, s.refusals)
 	s.loops = newFrameLoops(func() Node { return *s.node.Load() }, options.Cork)
 	s.serveFrames = s.serveFramesBlocking
