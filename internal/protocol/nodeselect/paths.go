@@ -183,8 +183,8 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 	switch {
 	case path.pingTime == 0:
 		path.silenceStart = max(path.silenceStart, now-delay) // This process may have been paused.
-		// A quiet client needs the segments of further pings to tell loss from chance.
-		if now >= path.nextPingTime || node.mayBeLossy(now) && !node.isLossy(now) {
+		// A quiet client needs the segments of further pings to tell loss from chance. A link with a queue has no room for them.
+		if now >= path.nextPingTime || node.mayBeLossy(now) && !node.isLossy(now) && path.roundTrip < delay/4 {
 			return PathAction{PingTarget: s.beginPing(node, now)}
 		}
 	case sample.IsTransferring:
