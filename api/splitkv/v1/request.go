@@ -30,6 +30,3 @@ func (r *LoadRequest) ListRecords() []*Record {
 func (f *Failure) RetryDelay() time.Duration {
 	return time.Duration(f.GetRetryDelayMs()) * time.Millisecond
 }
-
-// SlowNodeRate is the ResponseBatch.LeaderRate of a node that finds itself slow.
-const SlowNodeRate = 1<<32 - 1

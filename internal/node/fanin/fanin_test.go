@@ -51,7 +51,7 @@ func TestHomesInOneZoneAreOnDifferentMachinesAndNotDraining(t *testing.T) {
 func TestAdviceFollowsSurge(t *testing.T) {
 	m, now := NewMeter(Config{}, 1, func() []*pb.Node { return newNodes(8) }), time.Duration(0)
 	runLoad := func(receivedRate, ledRate int, duration time.Duration) Advice {
-		for end := now + duration; now < end; m.Tick(false, now) {
+		for end := now + duration; now < end; m.Tick(now) {
 			m.CountReceived(receivedRate / 10)
 			m.CountLed(ledRate/10, ledRate/10)
 			now += sampleInterval
@@ -65,12 +65,4 @@ func TestAdviceFollowsSurge(t *testing.T) {
 	require.EqualValues(t, batchingRate, runLoad(300_000, 64_000, sampleInterval).MinDirectRate)
 	require.Equal(t, Advice{MinDirectRate: 10}, runLoad(320, 2000, 10*time.Second))
 	require.Same(t, directAdvice, m.GetRelayAdvice())
-}
-
-func TestSlowNodeSendsItsClientsToTheirOtherHome(t *testing.T) {
-	meter := NewMeter(Config{}, 1, func() []*pb.Node { return nil })
-	meter.Tick(true, sampleInterval)
-	require.Greater(t, meter.GetAdvice().LeaderRate, uint32(100_000_000), "over twice the rate of any leader")
-	meter.Tick(false, 2*sampleInterval)
-	require.Zero(t, meter.GetAdvice().LeaderRate)
 }

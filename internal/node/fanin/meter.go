@@ -90,8 +90,7 @@ func (m *Meter) CountLed(requestCount, advisableCount int) {
 func (m *Meter) GetAdvice() Advice { return *m.advice.Load() }
 
 // Tick keeps the advice current. The caller runs it at least once in each sampleInterval.
-// A node that isSlow publishes the highest rate, so that its clients prefer their other home.
-func (m *Meter) Tick(isSlow bool, now time.Duration) {
+func (m *Meter) Tick(now time.Duration) {
 	interval := now - m.sampleTime
 	if interval < sampleInterval {
 		return
@@ -106,9 +105,6 @@ func (m *Meter) Tick(isSlow bool, now time.Duration) {
 	advice := &Advice{MinDirectRate: uint32(min(clusterRate/m.config.MaxDirectClients, batchingRate))}
 	if ledRate := m.led.takeSample(interval); ledRate >= m.config.SurgeRate {
 		advice.LeaderRate = uint32(ledRate)
-	}
-	if isSlow {
-		advice.LeaderRate = pb.SlowNodeRate
 	}
 	m.advice.Store(advice)
 	m.updateRelayAdvice(interval)

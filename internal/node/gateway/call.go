@@ -153,7 +153,7 @@ func (c *call) hasSenderCredit() bool { return c.forwarder != 0 && !c.isReclassi
 // checkSlowNode follows the call's departure from a leader on this node. Forwarding
 // a slow leader's backlog would send all of it through the slow node twice more.
 func (c *call) checkSlowNode() {
-	c.mustReturn = c.request.Generation != 0 && c.gateway.isSlow()
+	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
 }
 
 // fail ends a call that no leader answered, with the best known routes.

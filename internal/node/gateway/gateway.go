@@ -166,10 +166,8 @@ func (g *Gateway) Tick() {
 	g.forwarder.expire()
 	g.forwarder.failUnreachableCalls()
 	g.searches.removeEnded(g.Runtime.Elapsed())
-	g.FanIn.Tick(g.isSlow(), g.Runtime.Elapsed())
+	g.FanIn.Tick(g.Runtime.Elapsed())
 }
-
-func (g *Gateway) isSlow() bool { return g.IsSlow != nil && g.IsSlow() }
 
 // NotifyPeerDown ends the forwards whose replies may have been lost.
 func (g *Gateway) NotifyPeerDown(node ids.NodeID) {

@@ -278,11 +278,11 @@ func (n *Node) IsAwaitingResponse() bool { return n.path.answeredCount != n.path
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
 // ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
-// still hold it, so that spends the budget, unless another path is prompt and this one is lossy, calls itself
-// slow, or has been silent for a whole AttemptTimeout. A queue on a shared link does not explain that.
+// still hold it, so that spends the budget, unless another path is prompt and this one is lossy,
+// or has been silent for a whole AttemptTimeout. A queue on a shared link does not explain that.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
-	isCheap, isImpaired := call.RequestBytes <= MaxCheapRepeatBytes, call.Node.isLossy(now) || call.Node.getLeaderRate(now) == pb.SlowNodeRate
-	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && isImpaired) ||
+	isCheap := call.RequestBytes <= MaxCheapRepeatBytes
+	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && call.Node.isLossy(now)) ||
 		(isCheap || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
 }

@@ -115,7 +115,6 @@ func TestSlowLinkIsLeftWithinBudget(t *testing.T) {
 	require.Zero(t, run.closeTime)
 }
 
-// The node has not yet found itself slow, which can take it over 2 s.
 func TestKnownBugRequestsBeyondBudgetStayOnCappedGateway(t *testing.T) {
 	run := pathCase{firstRoundTrip: 3 * time.Second, otherRoundTrip: time.Millisecond, isAnswering: true}.run(t, 2*time.Second)
 	knownbugs.ExpectFailure(t, "LOAD-3", run.repeatCount < stalledCallCount, fmt.Sprintf("%d of %d requests had left after 2 s", run.repeatCount, stalledCallCount))
