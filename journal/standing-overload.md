@@ -1,0 +1,77 @@
+# Goodput in a standing overload
+
+## Problem
+
+With [credits](credits.md), twice a shard's capacity still got only 43 to 73% of it, with up to 0.1% of the writes unknown (SURGE-5). The leader also kept its own, older overload rule for its direct clients.
+
+Figures are single runs unless stated. *The fleet* is 18 nodes of one core and 5,000 clients, on tmpfs, on 28 reserved cores of a busy machine. A core's speed there varied by a third between runs.
+
+## Causes
+
+**Forwards of two requests.** The leader was 99% busy, and sent 33,000 messages a second for 58,000 requests. Receiving and answering took 44% of its core. The transport merges messages into frames, but each forward still has its own message, collector, timer, grant and task. A flow now sends one forward in each quarter of its latency, between 2 and 8 ms, so the batches grow exactly when the leader needs that. A waiting request is copied out of its batch only after 250 ms.
+
+**Stale requests.** After a refusal, a light client may have about one request in flight. The next waited up to half of its timeout, and so did retries. Such requests ended as unknown, and since the target latency is a third of the remaining time, they halved their gateway's credit. The client now adopts the node's report of an overload, and then waits an eighth of the timeout. A retry needs three quarters of the timeout, up to 500 ms.
+
+| The fleet, other shards idle, 6 to 10 s | Closed loop, requests/s | With 200 ms | Unknown | Leader's messages/s |
+|---|---|---|---|---|
+| The client's short wait; 143,000/s offered | 78,000 | 58,000 | 238 | 33,000 |
+| And spaced forwards, and earlier retries; 176,000/s offered | 101,000 | 111,000 | 0 | 5,400 |
+
+The short wait alone cut unknown writes from 1,416 to 538 on five nodes with a throttled leader. Goodput fell from 39,000 to 22,000/s in that pair, but the closed loop also from 31,000 to 23,000/s. The last two changes were not measured apart.
+
+**Wrong guesses:** that the leader idled for lack of credit, and that its followers were saturated as gateways. They used 37 to 64% of their cores.
+
+## One rule
+
+A node's own clients are now one more sender, with a flow, credit and a `SenderQueue`. A leader's queue only bounds memory and time. `Backlog` is the one definition of an overload, in gateways, coordinators and the Go client. At twice the capacity and 10 s, it is met after 9 s, against about 15.
+
+| Deleted | Replaced by |
+|---|---|
+| The leader's threshold from its service rate, its pauses, and its grace for slow networks | credit |
+| The gateway's rule from repeated expiries, and the client's from its own rate | `Backlog` |
+| The replica's shedder and its copied policy | the gateway, which names its overloaded flows to the decoder |
+| A second scheduler for fetches without credit | nothing |
+
+Three rules stay, since credit cannot do their work: late refusals slow a client that retries at once; a write that would commit too late does not start; and a very long queue refuses forwards from senders that know no credits.
+
+The fault tests found three gaps:
+
+- A `SetTTL` that proves large held credit for small writes. It now returns to the gateway as a large write.
+- An isolated leader's node reported an overload, which keeps clients there. It reports *unavailable*.
+- An unstated timeout must still count as 200 ms, now in gateways too.
+
+By calculation, the reserve is seconds of large writes on a slow disk, so it is limited to 100 ms of a flow's rate.
+
+Three nodes of one core and 64 direct clients served 101,000 requests/s in a closed loop. At 264,000/s, they served 151,000/s with 200 ms, 101,000/s to naive clients, and 108,000/s to clients of 7502f6a.
+
+## Unary gRPC
+
+A call costs about 65 us, and its early refusal 9. Calls that wait for credit are not runnable, so one yield let the readers accept far more than the node served: the leader proposed 7 entries a second, and its followers campaigned. A node that holds over 512 calls a core now yields 16 times more for each read.
+
+| 64 channels to a leader of one core, applied writes/s | Closed loop | 56,000/s, 1 s | 56,000/s, 10 s |
+|---|---|---|---|
+| One yield | 14,700 | 7,300 | 4,100 |
+| Further yields | 12,000 | 13,400 | 12,900 |
+
+The excess then waits in the sockets, where much of it expires, and its callers hear *unknown*. With 10 s the driver was saturated, and goodput fell to 1,000/s in the last 2 of 14 s, when sockets had been full for a timeout and were refused whole.
+
+## Five minutes
+
+`bench/fleet/overload.sh` on an idle machine of 32 cores, with one disk for all 18 nodes, before node-wide rounds and the log's own thread. A write's p50 was 40 ms before the overload, and its p99 100 ms. The closed loop lasted 45 s.
+
+| Load | Requests/s | Applied writes/s | Unknown | Host's share, cores |
+|---|---|---|---|---|
+| Closed loop | 45,653 | 40,835 | 0 | 0.2 |
+| Twice that, 10 s | 46,117 | 37,109 | 1 | 0.5 |
+| 200 ms | 42,539 | 33,943 | 12,212 | 0.2 |
+| 200 ms | 31,949 | 23,661 | 18,318 | 1.0 |
+
+Reads have their own flows and are all served, so writes get less than their share of the closed loop.
+
+On the fleet with busy shards, for 10 to 16 s: 114% of the closed loop with an operator's split, which took 0.53 s; 128% from naive clients; and 123% from clients of 7502f6a.
+
+## What remains
+
+- With 200 ms on a disk whose syncs take half of that, admitted writes outlast their timeout. That is inferred from the latencies and the simulation, not traced. On tmpfs, none did in 8 s.
+- The one unknown write with 10 s was not traced. TLS, and three runs of each timeout, were not run.
+- Unary calls beyond about seven times a node's capacity cost it more to refuse than it has.
