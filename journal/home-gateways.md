@@ -111,7 +111,21 @@ The last row is a regression. The likely cause, not traced: enough of that gatew
 1. Ping again at once after a slow answer, and let every client repeat a small backlog as it leaves.
 2. Also ping after any 250 ms of silence, and stay away for 10 s. Five of 8 trials still exceeded 2 s, and one timed out.
 
-Not tried: a node that finds itself lossy or slow, as it does for its leaderships, says so in each batch, and returns the requests that it holds.
+**Traced since.** Each ping crosses such a link in time with a chance of about half, and its answer cleared all evidence. The client now reads the kernel's retransmissions at each check. It leaves a path that retransmits a fifth of its segments if another is prompt, and those repeats need no budget.
+
+| Fault, on tmpfs: trials over 2 s; median; slowest, s | Before | After |
+|---|---|---|
+| A gateway loses 40%; side by side, a new cluster for each trial | 7 of 11; 2.1; 3.0 | 2 of 11; 1.6; 2.7 |
+| The leader sends 1 Mbit/s; the same | 7 of 22; 1.4; 4.2 | 12 of 22; 2.1; 5.1 |
+| A gateway; the leader loses 40%; twice the CPU | not run | 1 of 16 each; 1.3; 2.3 |
+| On saturated cores: a lossy gateway; a capped leader | 5 of 6; 8 of 11 | 4 of 6; 9 of 12 |
+
+So a lossy node improved without meeting the promise, and a capped one may have become worse. Its requests beyond the client's budget stay there. In some trials, one gateway's forwards stayed slow for up to 10 s, even outside the fault; BBR's pacing is suspected, but that was not traced.
+
+**Failed:**
+
+- A node that finds itself slow published the highest leader rate, to send its clients away. It found that only after 2.7 s in the trial that was read, and kept saying so long after the fault. All rows but the last include this, and it is removed.
+- Two pings a second for busy clients too, with loss read between them. `TestReliefOfMildOverloadFailsNoWrite/network` then failed one seed of four, and none with eight, which therefore stay.
 
 ## What remains
 

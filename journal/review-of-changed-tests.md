@@ -132,5 +132,5 @@ Another model, which wrote none of these changes, judged them briefly and ran no
 | Index budgets of `TestRandomFaults` (d7d2636) | The diff | It stands. They are 256 times smaller, because the index is now charged by page, so they force evictions again. No random draw changed |
 | `TestOnlyRepairDoesNotYieldToSplit` (be19603) | The diff | Forced: it required SIZE-3. A swap in progress must still not yield. The case of a member without progress is gone, since `CanYield` now sees only the descriptor |
 | The simulated client waits eight times as long on a live node | The constant | It stands: the simulated client and the Go client share `LiveTimeoutFactor` |
-| `TestWritesLeaveOnlyANodeThatAnswersNoPing` | Its author's note | **Looser:** a busy client may send 8 pings a second, not 2. The test is new, and the note gives no reason. Since [restored](home-gateways.md#lossy-and-capped-nodes-behind-gateways-open) to 2 |
+| `TestWritesLeaveOnlyANodeThatAnswersNoPing` | Its author's note | **Looser:** a busy client may send 8 pings a second, not 2. The test is new, and the note gives no reason. [Two were tried again](home-gateways.md#lossy-and-capped-nodes-behind-gateways-open), and failed a fault test |
 | `TestCopiesOfLargeRecordsStayWithinCollectorLimit` | Its author's note | Two tests merged, with the stricter limit of 80% |

@@ -108,8 +108,6 @@ func (s *Selector) getCheckTime(node *Node) time.Duration {
 		return path.lastCheckTime + s.GetPingDelay()/2
 	case node.mayBeLossy(max(path.markTime, path.lastCheckTime)):
 		return max(path.markTime+s.GetPingDelay(), path.lastCheckTime+s.GetPingDelay()/2)
-	case s.isBusy(): // Such clients are few, and a check sends nothing before nextPingTime.
-		return max(path.markTime, path.lastCheckTime) + s.GetPingDelay()
 	}
 	return max(path.markTime+s.GetPingDelay(), path.nextPingTime)
 }
@@ -226,6 +224,9 @@ func (s *Selector) getCloseTimeout(node *Node, now time.Duration) time.Duration 
 
 func (s *Selector) beginPing(node *Node, now time.Duration) *Node {
 	node.path.pingTime, node.path.lastCheckTime, node.path.nextPingTime = now, now, now+s.options.AttemptTimeout/2
+	if s.isBusy() { // Such clients are few.
+		node.path.nextPingTime = now + s.GetPingDelay()
+	}
 	s.countSent(node, now)
 	return node
 }
