@@ -68,12 +68,14 @@ type sender struct {
 	nodeClock   admission.RemoteClock
 	batchStart  time.Duration
 	hasNodeTime bool
+	// dueTime ends the newest batch's wait. All senders of the process use the same times, so they share timers.
+	dueTime time.Duration
 	// isSending gives one goroutine the socket.
 	isSending  bool
 	isTimerSet bool
 	// unansweredCount requests have left queue.
-	unansweredCount    int
-	sentAt, enqueuedAt time.Duration
+	unansweredCount int
+	enqueuedAt      time.Duration
 	// meanInterval is a moving average of the time between two requests.
 	meanInterval time.Duration
 }
@@ -105,6 +107,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 // it has waited here and in the sockets.
 func (s *sender) beginBatch(now time.Duration) {
 	batch, nodeTime := s.appendEmptyBatch(), s.nodeClock.Estimate(now)
+	s.dueTime = now.Truncate(maxBatchDelay) + maxBatchDelay
 	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
 		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchClusterTimeField, protowire.VarintType), uint64(nodeTime))
 	}
@@ -155,15 +158,13 @@ func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
 // checkDue reports whether to send now. If the queue is worth holding back for
 // more requests, it sets the timer instead.
 func (s *sender) checkDue(now time.Duration) bool {
-	// All senders of the process are due at the same times, so they share timers.
-	dueTime := s.sentAt.Truncate(maxBatchDelay) + maxBatchDelay
-	if len(s.queue) != 1 || s.unansweredCount == 0 || now >= dueTime ||
+	if len(s.queue) != 1 || s.unansweredCount == 0 || now >= s.dueTime ||
 		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > maxBatchedInterval {
 		return len(s.queue) > 0
 	}
 	if !s.isTimerSet {
 		s.isTimerSet = true
-		scheduleSend(s, dueTime, now)
+		scheduleSend(s, s.dueTime, now)
 	}
 	return false
 }
@@ -212,7 +213,6 @@ func (s *sender) sendBatch() {
 	batch := s.queue[0]
 	s.setQueue(slices.Delete(s.queue, 0, 1))
 	s.unansweredCount += batch.requestCount
-	s.sentAt = readClock()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	if s.socket.Send(batch) != nil {

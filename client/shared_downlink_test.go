@@ -63,7 +63,7 @@ func (f *stalledFixture) flushUntil(condition func() bool) {
 		for _, connection := range f.connections {
 			if connection != nil {
 				connection.sender.mutex.Lock()
-				connection.sender.sentAt -= maxBatchDelay
+				connection.sender.dueTime -= maxBatchDelay
 				connection.sender.mutex.Unlock()
 			}
 		}
