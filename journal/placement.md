@@ -22,7 +22,7 @@ The rule "the target ends below 85% of the source" also means that a single hot 
 
 Repairing a zone by comparing each shard with each node is 10,000 x 3,300 comparisons a round. Nodes are kept sorted within each zone, so a choice costs about one comparison for each zone. If the best node has no free slot, the shard waits, because a worse one would need a second move. The simulated loss of a zone takes exactly one move for each lost replica at every size (10,001 at 5,000 nodes), and 26 s after the timeout, whatever the size.
 
-Ties among equally loaded nodes are broken by a hash of ID and count. By ID alone, shards would fall into a few disjoint triples, and a dead node would have only two sources of snapshots.
+Ties among equally loaded nodes are broken by a hash of ID and count. By ID alone, shards would fall into a few disjoint triples, and a dead node would have only two sources of snapshots. [voter-sets.md](voter-sets.md) later gave up most of that spread for fewer packets.
 
 ## What real clusters showed
 
