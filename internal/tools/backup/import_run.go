@@ -45,7 +45,7 @@ type importRun struct {
 func newImportRun(store Store, input *recordsort.Input, options ImportOptions, progress *Progress) *importRun {
 	return &importRun{
 		store: store, input: input, options: options, progress: progress, expiry: expiryChecker{store: store},
-		offset: drawEpochOffset(minImportOffset), leaders: leaderSlots{store: store},
+		offset: drawEpochOffset(minImportOffset), leaders: leaderSlots{store: store, slotCount: importRequestsPerLeader},
 	}
 }
 

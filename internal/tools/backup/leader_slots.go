@@ -11,12 +11,17 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// requestsPerLeader overlap one node's network, evaluation and sync, and bound the queue that other clients meet.
-const requestsPerLeader = 16
+const (
+	// requestsPerLeader overlap one node's reads, network, evaluation and sync.
+	requestsPerLeader = 16
+	// importRequestsPerLeader also bounds the queue that other clients meet. See journal/sorted-import.md.
+	importRequestsPerLeader = 6
+)
 
 // leaderSlots limits the loads in flight to each node. Only speed depends on it, so its routes may be stale.
 type leaderSlots struct {
-	store Store
+	store     Store
+	slotCount int64
 	// byNode maps an ids.NodeID to its *semaphore.Weighted.
 	byNode sync.Map
 }
@@ -27,7 +32,7 @@ func (s *leaderSlots) findLeader(ctx context.Context, key []byte) (nodeID ids.No
 	if len(routes) > 0 {
 		nodeID = ids.NodeID(routes[0].LeaderNodeId)
 	}
-	slots, _ := s.byNode.LoadOrStore(nodeID, semaphore.NewWeighted(requestsPerLeader))
+	slots, _ := s.byNode.LoadOrStore(nodeID, semaphore.NewWeighted(s.slotCount))
 	return nodeID, slots.(*semaphore.Weighted), err
 }
 

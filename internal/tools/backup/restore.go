@@ -87,7 +87,8 @@ type restoreRun struct {
 func (b *Verified) newRestoreRun(store Store, progress *Progress) *restoreRun {
 	return &restoreRun{
 		backup: b, store: store, progress: progress, marker: &restoreMarker{store: store, key: b.getMarkerKey()},
-		expiry: expiryChecker{store: store}, leaders: leaderSlots{store: store}, commandSlots: semaphore.NewWeighted(commandLoadCount),
+		expiry: expiryChecker{store: store}, leaders: leaderSlots{store: store, slotCount: requestsPerLeader},
+		commandSlots: semaphore.NewWeighted(commandLoadCount),
 	}
 }
 
