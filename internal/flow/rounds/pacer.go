@@ -25,6 +25,8 @@ const (
 	probePeriod, probeDivisor = 4, 4
 	// Pacing begins with a trial, in each trialPeriod-th window: trialFactor times the interval, until trialRequestCount requests are due.
 	trialPeriod, trialFactor, trialRequestCount = 4, 4, 24
+	// Pacing ends if its first window has under minRateShare of the rate before, less noiseDeviations standard deviations.
+	minRateShare, noiseDeviations = 0.9, 3
 )
 
 // Pacer chooses when a node reads its clients' requests. It is safe for concurrent use.
@@ -34,6 +36,7 @@ const (
 //
 // Callers that wait for a response before their next request would lose throughput to any
 // interval. Their requests arrive in one part of a long round, and the node is then not paced.
+// One trial can miss that, so pacing also ends if the rate falls as it begins.
 type Pacer struct {
 	coreCount int
 
@@ -41,6 +44,9 @@ type Pacer struct {
 	interval time.Duration
 	isTrial  bool
 	trialEnd time.Time
+	// unpacedRate is the rate before trialStart. It is zero after the first window of pacing.
+	unpacedRate float64
+	trialStart  time.Time
 	// wasUnsteady is the result of the previous window's probes. One such window can be a client's pause.
 	wasUnsteady bool
 
@@ -106,18 +112,22 @@ func (p *Pacer) updateInterval(now time.Time) {
 			p.interval = 0
 		}
 	}
+	if p.hasRateFallen(now) {
+		p.interval = 0
+	}
 	if age < windowDuration {
 		return
 	}
 	rate := float64(p.requestCount) / age.Seconds()
 	target, isUnsteady := p.chooseInterval(rate), p.isUnsteady()
+	p.unpacedRate = 0
 	switch {
 	case isUnsteady && p.wasUnsteady:
 		p.interval = 0
 	case p.interval > 0:
 		p.interval = target
 	case target > 0 && wall/windowDuration%trialPeriod == 0: // All nodes try together, because their callers are the same.
-		p.interval, p.isTrial = target, true
+		p.interval, p.isTrial, p.trialStart, p.unpacedRate = target, true, now, rate
 		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.getTrialInterval()*(probeDivisor-1)/probeDivisor)
 	}
 	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
@@ -126,6 +136,13 @@ func (p *Pacer) updateInterval(now time.Time) {
 }
 
 func (p *Pacer) getTrialInterval() time.Duration { return min(trialFactor*p.interval, maxInterval) }
+
+// hasRateFallen compares the requests since trialStart with Poisson arrivals at unpacedRate.
+// It allows for one round that other event loops have not counted yet.
+func (p *Pacer) hasRateFallen(now time.Time) bool {
+	expectedCount := p.unpacedRate * max(now.Sub(p.trialStart)-p.getTrialInterval(), 0).Seconds()
+	return float64(p.requestCount) < minRateShare*expectedCount-noiseDeviations*math.Sqrt(expectedCount)
+}
 
 // isUnsteady reports whether the window's probes found under half, or over twice, the late bytes of steady arrivals.
 func (p *Pacer) isUnsteady() bool {

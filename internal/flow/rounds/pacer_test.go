@@ -18,6 +18,8 @@ type loadModel struct {
 	shardCount int
 	// servedCount is cumulative.
 	servedCount int
+	// missesTrialProbes models a loop that wakes too late for them.
+	missesTrialProbes bool
 }
 
 func newLoadModel(coreCount, shardCount int) *loadModel {
@@ -35,7 +37,7 @@ func (m *loadModel) runLoad(duration time.Duration, countArrivals func(readCount
 		if m.now.Before(start) {
 			continue
 		}
-		if !probeTime.IsZero() {
+		if isMissed := m.missesTrialProbes && m.isTrial; !probeTime.IsZero() && !isMissed {
 			m.RecordProbe(earlyCount, unreadCount-earlyCount)
 		}
 		m.CountRequests(unreadCount, func(index int) ids.ShardID { return ids.ShardID((m.servedCount + index) % m.shardCount) })
@@ -52,6 +54,19 @@ func (m *loadModel) runOpenLoop(rate float64, duration time.Duration) {
 		dueCount -= float64(count)
 		return count
 	})
+}
+
+// runClosedLoop returns the callers' throughput, as a share of that without pacing.
+func (m *loadModel) runClosedLoop(callerCount int, latency time.Duration) float64 {
+	const duration = 30 * time.Second
+	m.servedCount = 0
+	returningCounts := make([]int, latency/timeStep-1)
+	returningCounts[0] = callerCount
+	m.runLoad(duration, func(readCount int) (count int) {
+		count, returningCounts = returningCounts[0], append(returningCounts[1:], readCount)
+		return count
+	})
+	return float64(m.servedCount) / float64(callerCount*int(duration/latency))
 }
 
 func TestIntervalFollowsRateAndShards(t *testing.T) {
@@ -78,21 +93,29 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 }
 
 func TestBlockingCallersKeepMostOfTheirThroughput(t *testing.T) {
-	const duration = 30 * time.Second
 	for _, callerCount := range []int{1, 4, 16, 64} {
 		for _, latency := range []time.Duration{300 * time.Microsecond, time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond} {
 			m := newLoadModel(1, 8)
 			m.runOpenLoop(3000, 2*time.Second)
-			m.servedCount = 0
-			returningCounts := make([]int, latency/timeStep-1)
-			returningCounts[0] = callerCount
-			m.runLoad(duration, func(readCount int) (count int) {
-				count, returningCounts = returningCounts[0], append(returningCounts[1:], readCount)
-				return count
-			})
-			share := float64(m.servedCount) / float64(callerCount*int(duration/latency))
-			require.Greater(t, share, 0.9, "%d callers at %v", callerCount, latency)
+			require.Greater(t, m.runClosedLoop(callerCount, latency), 0.9, "%d callers at %v", callerCount, latency)
 		}
+	}
+}
+
+func TestBlockingCallersThatPassTrialKeepMostOfTheirThroughput(t *testing.T) {
+	for _, latency := range []time.Duration{3 * time.Millisecond, 6 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond} {
+		m := newLoadModel(1, 8)
+		m.missesTrialProbes = true
+		require.Greater(t, m.runClosedLoop(200, latency), 0.9, "latency %v", latency)
+	}
+}
+
+func TestOpenLoopStaysPacedIfItsRateFallsLater(t *testing.T) {
+	m := newLoadModel(1, 8)
+	m.runOpenLoop(20_000, 2*time.Second)
+	for range 2 * trialPeriod {
+		m.runOpenLoop(3000, windowDuration)
+		require.Equal(t, maxInterval, m.interval)
 	}
 }
 
