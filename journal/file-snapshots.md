@@ -71,6 +71,40 @@ The third run of each reached a time limit before its child and its final compar
 
 **Wrong guess: that decoding rows was nearly all of the CPU.** A plain copy takes 0.5 core-seconds a GiB. A profile without any decoding still had 0.9 for reading through the page cache, 0.5 for sockets, 0.55 for writing, and 0.75 for CRC-32C, which covers each byte seven times: blocks, chunks and frames at both ends, and the rereading. Reading ahead through the page cache was in c278687; direct reads replaced it.
 
+## Streaming through reused buffers
+
+A profile of all nodes showed 27% of the CPU in first touches of heap pages. The sender held whole tables, up to 128 MiB a stream, and further streams had to rewrite rows. The receiver allocated each frame.
+Each row is one run on a busy machine, with 1 to 1.5 GiB, on five or six shared cores except as noted, and under `perf`. Plain copies took 730 to 860 MiB/s, and once 427.
+
+| Change, cumulative | Idle, MiB/s | Core-seconds a GiB |
+|---|---|---|
+| None; a quarter of the rows were unflushed | 317 | 7.4 |
+| The sender keeps only a table's metadata, and verifies blocks as they are pulled. Both ends reuse their buffers. The window grows from 4 to 24 MiB. One core a node, where the earlier build had 368 and 3.5 | 396 | 3.4 |
+| The index is read without `sstable.Reader.Layout`, which had taken 4.6% | 398 | 4.7 |
+| Four syncs overlap; an idle receiver writes back 4 MiB at a time; one page probes the cache; chunks get frames of their own | 863 | 3.0 |
+
+The last four were not measured apart. Flushed tables have about 4 MiB, so their syncs were serial waits, and the probe with `RWF_NOWAIT` fetched each whole table before the direct read fetched it again.
+
+**A comparison on another machine did not confirm the gain.** [Performance](../docs/performance.md#rebuilding-a-replica) has its three runs of this build, which also has other changes. The earlier build ran once:
+
+| | Earlier | This build |
+|---|---|---|
+| Four cores and a disk: idle MiB/s; core-seconds a GiB | 892; 3.2 | 551 to 633; 3.1 to 3.7 |
+| The same under load, s | 7.2 | 9 to 16 |
+| One core and tmpfs: idle MiB/s; core-seconds a GiB | 536; 2.9 | 624, 616, 183; 2.6, 2.4, 7.3 |
+| The same under load, s | 4.7 | 8.2 to 9.8 |
+| A saturated leader's new child, s | 4.6 | 4.3 to 4.6 |
+
+Two clusters ran at once there, which was a mistake: even `cp` took 1.5 to 3 core-seconds a GiB, in place of 0.6. Why the first two rows and the fourth are worse was not traced.
+What holds by construction is the memory, and that no stream rewrites rows for lack of it.
+
+With 1 GiB of 64-byte values, one run on oversubscribed cores moved 465 MiB/s for 6.3 core-seconds a GiB, where a plain copy had 359 and 1.6. p99 did not rise.
+
+**Wrong guess: that the window limited a saturated sender.** The child moves at about 87 MiB/s with either window, fixed costs included, which is near the pace's floor. These moves were manual, and so were paced.
+
+What is left is flat. Of the 3.0 core-seconds, sockets take 16%, the page cache's writes 14%, checksums 19%, wake-ups 12%, populating the heap 9%, reads 6% and two copies 5%.
+A CRC with AVX-512 was not tried, because klauspost/crc32 disables its own as no faster. Direct writes would turn the receiver's two readings into disk reads.
+
 ## A split cancels a repair
 
 The learner is removed just before the begin entry, as for any other move. Degraded shards are repaired in the order of their load, and a current follower is the source if it sends fewer snapshots than the leader. A split by size still waits, because it is not urgent.
@@ -81,7 +115,7 @@ A voter that returns races its replacement, and cancels it on becoming current. 
 
 ## What remains
 
-- **80% of a plain copy and 2 core-seconds a GiB are not reached.** Next: direct writes on the receiver, a frame that borrows the chunk's memory and checksum, and several chunks in one pull.
+- **80% of a plain copy and 2 core-seconds a GiB are not reached.** Next: repeat the comparison with one cluster at a time; then a frame that borrows the chunk's memory and checksum, and one reading on the receiver.
 - Not measured: a shard larger than the page cache, where the rereading costs a second pass over the disk; separate disks; a real link; the relief of an on-sale with and without copies.
 - A new system leader has lost the reasons of running moves, so it lets those repairs finish although their node has returned.
 - `sstable.CopySpan` copies the whole of a table that has value blocks or range tombstones. Range deletes would make that common.

@@ -74,15 +74,50 @@ Requests in flight for each leader, in MiB/s, with four cores a node and 1 GiB. 
 | 16 of 1 MiB | 186, 402, 353 | |
 | 16 of 128 KiB | 178, 291, 278 | |
 
-Sixteen gain a quarter with large values, and nothing with small ones. Six stay, because every other client's write queues behind them, and that delay was not measured.
+Sixteen gain a quarter with large values, and nothing with small ones. Six stay, because every other client's write queues behind them. A second trial, with 3 GiB and builds that differ otherwise too,
+gave 273 to 288 MiB/s for sixteen and 304 for six. Other writes had a median of 29 ms against 13, and a p99 of 139 to 1,069 ms against 52.
+
+### Loads need no compaction
+
+Several ranges of one shard load at once, so a flush's table spanned the gaps between them, and overlapped all later ones. A flush now ends a table where keys stop following their order of insertion.
+Cutting at the existing tables was rejected, because the first flush has none.
+
+| Change alone | Before | After |
+|---|---|---|
+| That cut: bytes compacted for each byte flushed, in one import of 1.6 GiB into four shards on nodes of 1 GiB | 0.93 | 0 |
+| The nodes' CPU seconds; a node's table files | 53; 158 | 37; 882 |
+| Merging ascending runs in place of the radix sort, in ms for 500,000 keys | 47, 49, 52 | 6.2, 6.9, 7.1 |
+
+With 16 shards on nodes of 4 GiB, the nodes' CPU did not change for 256-byte values (81 s, and then 78 to 84), and fell from 44 to 37 s for 64.
+
+### The limit
+
+200 MiB/s of input for each node means that each stores 600, and writes 1,200 with its log. Four cores allow 20 core-seconds for each GiB of input. The nodes take 27 with 256-byte values, and 37 with 64,
+so their cores would allow 450 and 330 MiB/s on three nodes. They reach about 60% of that. Validation comes first, and the benchmark's proxy takes much CPU; the rest of the gap was not traced.
+On one shared disk, an import wrote 1,205 MiB/s, about the rate of a plain copy.
+
+The profile has no peak. With 64 bytes, before these changes, flushes took about 20%, fetches and evaluation 18%, page faults 16%, system calls 13%, memory tables 10% and decoding 8%.
+Ingesting finished tables would save an estimated third, and half of the disk's writes. It was not built: versions are assigned at evaluation, and cuts, captures, watches and the archive all read rows from the log.
+
+## Restore
+
+Restore proved by version counters that a record was unwritten, which allowed one request for each shard. Verification now divides each piece into sections of 8 to 64 MiB, with a checksum for each block, and each section has a mark.
+The restore's marker takes the place of the root. A leader that can read the file advances the mark itself. After any failure the command continues from the mark, so a node needs no retries and no state.
+The caller proves its own access by the digest of the file's first 64 KiB, since a backup may be read-only.
+
+| Three nodes | MiB/s with 256 bytes; 64 bytes | The command's CPU seconds for 3 GiB |
+|---|---|---|
+| Before, one run | 120; 78 | 32 |
+| Now | 274, 247, 283; 178 | 1.0 to 1.1 |
+
+A restore keeps sixteen loads in flight for each leader, because its cluster is not in service. Other writes then have a p99 of 0.8 to 1.8 s.
 
 ## What remains
 
 - **The target of 200 MiB/s for each node** is met with 256 bytes only if a node's rate is what it stores, which with three nodes is the whole input. With 64 bytes it is just missed.
-  Counted as input divided by nodes, the rates are about 105 and 65.
+  Counted as input divided by nodes, the rates are about 90 and 60, for restore too. Growth beyond three nodes has not been measured.
 - With 64 bytes the nodes spend 3 us a record together. A profile showed the ordinary write path, with no single peak: memory tables, the overlay, fetches, and touching a growing heap. Loads could skip the overlay and the version cache, or arrive as files.
 - Validation and loading do not overlap, and one goroutine reads the input. A large cluster needs several commands, each with its own file. That is untested at scale.
-- Not measured: a real disk, inputs above 1 GiB (merges of spool files run only in a unit test), gzip, and the latency of other clients during an import.
-- The limit for each leader follows the routes at the start, so it does not grow after a split.
+- Not measured: inputs above 3 GiB, merges of spool files, which run only in a unit test, and gzip.
 - An import still needs every shard, for its epoch.
-- `restore` still proves by version counters that a record is unwritten, and waits for earlier loads. A backup is sorted and has a digest, so marks could replace `ordered_load.go`.
+- `restore --resume` compares all that was restored through the command alone.
