@@ -86,6 +86,40 @@ The first rule halved the interval until arrivals looked steady. They do once th
 
 Callers whose latency is near the trial's length can still pass it. A few blocking callers beside a steady load wait for its rounds. Requests over gRPC are not paced.
 
+### A trial that passes by chance
+
+The 53 above was no noise. With each window's interval logged, slow runs of 512 callers showed 16 ms after a trial: on all nodes for two windows of four, or on one node until the load ended. A trial has one probe, and passes if the loop wakes too late for it. One paced node probably stays so because its callers return through the other nodes, which spreads their arrivals.
+
+Pacing now also ends if its first window falls below 90% of the rate before. Later windows are not compared: a stall would then end pacing just before its backlog arrives.
+
+Three nodes, 12 shards, tmpfs, and one Go client for all builds. Each figure is 2 s of holds, in thousands a second, and builds alternate.
+
+| Cores of a node; callers | 46aac38 | Rounds | With the rate check |
+|---|---|---|---|
+| 1; 512 | 73, 73, 96 | 90, **49**, 107 | |
+| 1; 512, four runs of two figures | 47, 72, 89, 73, 82, 86, 81, 80 | **61, 62**, 104, 83, 111, 94, 92, 84 | 78, 86, 97, 99, 95, 87, 128, 81 |
+| 2; 16 | 5.3, 5.8, 5.6 | 6.4, 6.1, 6.2 | 5.6, 6.4, 5.6 |
+| 2; 512 | 124, 118, 118 | 127, **78**, 148 | 137, 110, 142 |
+| 2; 1,500 | 190, 158, 183 | 158, **124**, 167 | 164, 166, 171 |
+| 2; 4,000 | 178, 133, 192, 163, 172, 182 | 145, 159, 166 | 151, 135, 193, 175, 176, 158 |
+| 2; 512 gets | 107, 137, 141 | | 146, 147, 117 |
+| 2; 512 gets straight after 4,000 callers | 141, 119, 153, 134, 151, 141 | **116, 103, 122** | **110, 77, 97, 67, 94, 86** |
+
+4,000 callers are still paced, and lose less than the runs vary.
+
+**Open: PACE-1**, the last row. A node that is already paced needs two windows to notice blocking callers, and in three of six runs one node had not after 2 s. Without any pacing, that row is 151, 141 and 130. Rounds of at most 384 requests instead of 768 gave 94, 122 and 137. That was not kept, because it shortens the rounds of a surge's leader, and no surge was measured with it. A short unpaced period every few seconds, whose rate is compared in the same way, was not tried.
+
+## Transactions
+
+Only a transaction's intake waits for a round. On three one-core nodes and tmpfs, 500 checkouts/s over three shards ran beside 6,000 writes/s of the default mix on 12 others, with rounds of 16 ms.
+
+| Median, ms | Checkout | Default mix |
+|---|---|---|
+| 46aac38 | 4.7, 3.3, 2.9 | 2.4, 2.4, 2.2 |
+| Rounds | 14.5, 15.9, 13.8 | 12.6, 13.4, 11.8 |
+
+The ratio is 1.2, against a limit of 2.5. **But both medians are 10 ms higher**, and the default mix's p99 rose from 13 or 14 ms to between 22 and 26.
+
 ## Time confirmation
 
 A confirmation waited for the running one, so a hold took 2.5 round trips. They now overlap while distance explains the wait. In the simulation, at a round trip of 40 ms, a hold under load takes 87 to 88 ms instead of 104 to 107, and 86 to 88 without load.

@@ -68,7 +68,7 @@ Three nodes and the driver share three cores of a busy machine, on tmpfs. The ov
 | 1,000 writes/s, median: the `default` mix; `checkout` | 2.0 ms; 3.6 ms |
 | `checkout` at 8,000/s, which saturates the cores | 320 to 330 us of CPU each. A quarter is the table, most of that in its B-tree |
 | `checkout-one-counter` at 5,000/s | all served; median 9 ms |
-| The same rate at a round trip of 3 ms | only simulated, since the kernel has no netem: each below 50 ms |
+| The same rate at a round trip of 3 ms | simulated: each below 50 ms. Later, through a delaying proxy on six cores: all served, at medians of 24, 25 and 31 ms, against 23, 21 and 22 at 46aac38. No node was paced; the difference is unexplained |
 | 1,000 buyers of the same two seats | all answered within 61, 84 and 104 ms |
 | Two unbounded counters in every transaction; 4, 64 and 1,000 callers | 171, 155 and 103 transactions/s |
 | 128 partitions, median: small values; 4 MiB | 3.4 ms; 51 ms |
