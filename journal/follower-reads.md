@@ -1,7 +1,5 @@
 # Follower reads
 
-The gate `FeatureFollowerReads` is closed.
-
 ## Problem
 
 Every page view of a sale scans the hot leader, while two followers with the same rows are idle.
@@ -24,14 +22,32 @@ A follower serves only the simple case, and reroutes the rest to the leader:
 - The reply at first raised the follower's commit index as soon as the term of its entry matched. A restored disk can hold another entry with the same term and index. The leader now holds the reply until the follower has acknowledged that index, as Raft does for a heartbeat. Some such step is needed, because a leader can withhold its commit index for 200 ms.
 - A read that met a lock waited on the follower's node. There it cannot hold back later prepares, and one starved for 500 ms among continuous reservations.
 
-## Tested
+## Spreading
 
-Scenarios for a lagging, deposed, frozen and splitting shard, and `TestRandomFaultsWithFollowerReads`, all in the simulation. No throughput has been measured.
+| Signal | Result |
+|---|---|
+| Always spread | Rejected, not measured. A follower's read takes one more round trip, and every client would dial every voter |
+| A client's own count of unanswered reads | Not built. Thousands of clients with one scan each never see a backlog |
+| A flag in the replica's responses | Chosen. It is per class, so scans do not move gets. It is set once *concurrent* reads take an estimated eighth of a core, so one export stays on the leader. Followers set it too, which keeps reads spread |
 
-## Remaining, before the gate opens
+A scan of 1,500 rows took about 0.75 ms of CPU in a profile, hence the estimate of 30 us and 3 ns a byte. The 1 us of a get is a guess. The sender takes the voter with the fewest unanswered requests, and marks the request `to_follower`. Without that mark, a client with a stale route would be served by a former leader, and never learn the new one. A read that comes back goes to the leader.
 
-1. Spreading. A node serves a read from its own follower, but nothing sends reads there. A gateway without a replica should forward scans to the voter with the most credit, and accept forwarded reads on followers. A client with a direct connection should send scans to other voters once the leader is busy.
-2. Reads on followers are missing from the shard's load, so placement and the choice of split keys do not see them. `Counters.FollowerReads` has no metric.
-3. The timeout of a round should follow the round trip.
-4. Measure scans of one shard against 7502f6a; the target is 2.5 times. Check that cheap gets gain too, or leave them to the leader.
-5. Update the read path in docs/architecture.md, and docs/limits.md.
+`Config.SpreadsAllReads` (`--eager-follower-reads`) sets the flag under any load. It is on in 3 of 7 seeds of the simulation's random faults, in `TestRandomFaultsWithFollowerReads`, with transactions and range deletes, and in `TestFaultsWithFollowerReads` on real processes.
+
+## Measured
+
+`bench onsale --local-nodes 3 --cores-per-node 1 --freeze-automation --no-split --connections 16 --shard-size 64MiB --duration 6s --rate 2000 --scanners 32 --scan-timeout 2s`, in /dev/shm on a shared machine. Runs alternated.
+
+| Build | Scans/s | Write p50 (ms) | Write p99 (ms) |
+|---|---|---|---|
+| 7502f6a | 849, 1,078, 1,134 | 5.2, 4.7, 4.5 | 17, 15, 13 |
+| Spread | 2,341, 2,777, 2,920 | 8.3, 7.3, 7.2 | 30, 18, 16 |
+
+That is 2.6 times, and writes pay for it, because their followers are busy too. Earlier single runs, with profiling on: 1,000 for 7502f6a and 1,250 before spreading; 2,250 with spreading and only three cores for the driver; 3,170 against 915 with eleven, once the client allocated a page's records in slabs. The slabs were not measured alone. The server's scan is unchanged: 23% is system calls, and its largest own parts are the copy of records (15%) and the memory tables' cursor (14%).
+
+## Remaining
+
+1. Gets, larger nodes and the rate through gateways are not measured.
+2. A gateway that has a replica uses only that one, and then the leader. Plain gRPC callers that all dial the leader's node gain nothing.
+3. Reads on followers are missing from the shard's load, so placement and the choice of split keys see only the leader's share.
+4. The timeout of a round should follow the round trip.

@@ -8,7 +8,7 @@ Seat maps polled the hot leader, and nothing told a service that a hold had expi
 
 **A position is only a log index.** A child's log starts at its parent's cutover, so indexes rise along a lineage, and exactly one shard has the entry after a given index for a given key. A cursor needs no shard IDs, and a split needs no handover. Other stores lost events in that handover: a position off by one, a restart from the first position, a parent deleted before its consumers knew the children.
 
-**Nodes poll; replicas do not push.** A reply names a range and an interval of indexes, and applies to any subscription that it covers. A push would have needed registration, flow control and a separate path for catching up. Here a slow watcher is unsubscribed, and reads the log later. The price is that polls are 5 ms apart on a busy shard. The log itself is thus the one subscription to applied entries, and the applier has no hook.
+**Nodes poll; replicas do not push.** A reply names a range and an interval of indexes, and applies to any subscription that it covers. A push would have needed registration, flow control and a separate path for catching up. Here a slow watcher is unsubscribed, and reads the log later. The price is that polls are 5 to 10 ms apart on a busy shard. The log itself is thus the one subscription to applied entries, and the applier has no hook.
 
 **The log stays behind when a replica goes.** Three ways to keep a cursor valid after a split or a move:
 
@@ -40,7 +40,7 @@ The simulation compares each watcher's events with the committed logs that it re
 
 ## Measured
 
-`go test ./test/data -run '^$' -bench Watchers -benchtime 1x -watched-rate R -watchers N`: 20 s of holds through a split. Three nodes, the writer and all watchers shared **three cores** of a busy machine, so these show that it works, not what it can do. Latency counts from a write's scheduled time. Each is one run, and no event was missed.
+`go test ./test/data -run '^$' -bench Watchers -benchtime 1x -watched-rate R -watchers N`, which `bench onsale` has since replaced: 20 s of holds through a split. Three nodes, the writer and all watchers shared **three cores** of a busy machine, so these show that it works, not what it can do. Latency counts from a write's scheduled time. Each is one run, and no event was missed.
 
 | Writes/s | Watchers | Write p50, p99 (ms) | Event p50, p99 (ms) | Nodes' cores |
 |---|---|---|---|---|
@@ -74,9 +74,35 @@ Nodes, driver and watchers again shared three cores of a busy machine, with `--w
 | 6 nodes, 20,000/s on disks of 6 MiB/s, 25 s: 2 automatic splits, 6 moves; 2,239 failed requests | 7,602 | 18 | 258 | 3,457 |
 | 7 nodes, 60,000/s offered and 41,700 applied, 25 s, no split, without hedging; 1,787 failed requests | 10,224 | 52 | 1,036 | 1,352 |
 
+### Many watchers
+
+10,000 watchers at 60,000 writes/s get 900,000 events a second. With a gRPC call for each watch, receiving took 8.4 s of the driver's 23 s of CPU, and the calls' handlers and writer 3.2 s of a node's 7.8 s.
+
+- `WatchMany` carries a client's watches of one node in one call. Each watch has its own window, which the call's flow control gave it before. Sharing one stream among a client's watches of equal ranges was not built: it would help this benchmark more than users.
+- A feed keeps its subscriptions in key order, so those of one range share their selection. Its polls are 10 ms apart from 1,000 subscriptions on. Responses and cursors take fewer allocations. These were not measured apart.
+
+`bench onsale --connections 16 --shard-size 16MiB --duration 8s --watchers 10000`, in /dev/shm on a busy machine. Nodes and driver share the cores. No run had a violation.
+
+| Cores | Run | Write p50; p99 (ms) | Lag p50; p99 (ms) |
+|---|---|---|---|
+| 8 | No watchers | 6.1; 10 | |
+| 8 | A call for each watch | 69; 1,028 | 79; 594 |
+| 8 | `WatchMany` alone | 56; 438 | 78; 457 |
+| 14 | No watchers | 5.9; 11 | |
+| 14 | All changes | 9.9; 41 | 14; 50 |
+| 18 | 4 nodes, each child moves once, no watchers (3 runs) | 4.9-5.1; 9.5-10.3 | |
+| 18 | The same with watchers | 7.8-8.7; 29-38 | 11-12; 72-96 |
+| 18 | `--watchers 1`, the whole sale, no moves | 5.0; 10 | 3.2; 7.0 |
+
+`WatchMany` alone gained less than expected: the driver's CPU fell from 61 to 47 us a request, and the servers' from 88 to 82. The watchers share the writers' process, whose p99 send delay rose from 1.4 to 11-16 ms, so part of the write latency is the driver's.
+
+### Expiries under overload
+
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --watchers 1024 --mix mass-expiry --rate 20000 --disk-throttle 3MiB --duration 12s --request-timeout 2s` shows WATCH-2: expiries 3.6 and 3.8 s late at p99, with puts 19 and 116 ms behind their acknowledgements. The guess was that one fetch of due keys at a time loses against the writes. Eight at a time gave 2.9 and 3.5 s, and were not kept. Writes paused for 1.4 to 2.7 s in these runs, so the queue before the disk must shrink first. An overload of two cores gave 0.85 s.
+
 ## Remaining
 
-1. The target: 10,000 watchers at 60,000 writes/s on enough cores, a p99 lag of 25 ms, and at most 10% more write latency. Compare with etcd. On three shared cores, watchers doubled the write latency. `BenchmarkWatchers` can go once `bench onsale` has a watcher of the whole sale.
+1. With 10,000 watchers, the targets of a p99 lag of 25 ms and 10% more write latency are missed. Run the watchers in a process of their own. The lag with moves is probably the 100 ms before a poll of a removed replica is hedged. Compare with etcd.
 2. A node decodes each entry once, but encodes each watcher's response by itself, and visits every subscription for each reply.
 3. An idle watched shard never quiesces. Its marks could come from a round of reads in place of an entry.
 4. A shard serves one start at a time for each node. A new leader scans all its watched rows before their expiries are timely.
