@@ -451,3 +451,39 @@ The replay checks P1 to P3, exactly once, that *rejected* never applies, `Settle
 
 **Not checked on real processes:** wrong clocks, which no flag injects; unsynced writes, full disks and a real virtual machine. The long outages do not assert that the log, and not a snapshot, did the catching up.
 By reading, `--lost-shards` probed each replica once, so a mistyped shard that was electing a leader passed for lost. It now probes for 10 s.
+
+## Audit of the changes since 46aac38
+
+By a model that wrote none of them, on a crowded machine. No run on real processes lost a write or gave a wrong answer.
+
+| Promise | Check |
+|---|---|
+| P1, P3, exactly once; *rejected* never applies | `test/replay`: each write's marker and counter against the final scan; equal replicas |
+| P2, also from followers | each read and conflict must match a position of its partition's log, in real-time order |
+| Both bounds of a TTL, `SettledAt`, consistent backups, range deletes | the same replay; one put in six has a TTL |
+| P4, transactions and watches | `test/faults` |
+
+The replay's workers wait for responses, which the pacer is built to leave unpaced. The new `TestFaultsUnderOpenLoop` adds 2,500 writes/s, each followed by a read, with `--eager-follower-reads`.
+Builds with added print statements showed which mechanisms ran. *Small log* also means segments of 1 MiB, 8 MiB retained, and index files without a hold; with the defaults, no start read an index file.
+
+| Run | Commit | Applied writes | Reads | Faults, splits, moves | Coverage |
+|---|---|---|---|---|---|
+| Rolling upgrade, with the test and client of 7502f6a | baf6bd40 | 146,545 | 99,071 | 28, 46, 45 | |
+| Open loop, direct and through gateways | baf6bd40 | 323,363 | 355,023 | 41, 70, 43 | |
+| The same, `GOMAXPROCS=1` | 95049b04 | 635,371 | 579,318 | 44, 84, 73 | 87% of the counted requests in paced windows |
+| 13 upgrades and 8 downgrades | 95049b04 | 403,765 | 255,422 | 29, 37, 67 | |
+| Long outages | 95049b04 | 338,901 | 214,440 | 8, 46, 34 | |
+| Long outages, small log | ef5ebfd2 | 219,447 | 146,771 | 8, 40, 20 | |
+| Open loop, small log | ef5ebfd2 | 560,585 | 552,883 | 55, 91, 83 | 84% paced; 915 index files read |
+| **Open loop, repeated last**, on four cores | d5c8363a | 407,913 | 424,625 | 47, 93, 52 | 73% paced; 236 sync threads; at least 24,736 follower reads |
+
+`test/faults` passed each of its 11 faults, and transactions with 8 faults, at 9fbaf103. At ef5ebfd2, with the small log and follower reads, it passed 40 consecutive splits, transactions with 20 faults, and 20 trials of the pause.
+
+**Can it fail?** A follower that serves one entry before its read index caused 47 violations in 60 s.
+
+**Findings:**
+
+- [ARCHIVE-1](bug-watch-1-returning-replicas.md#archive-1) and [ARCHIVE-2](bug-archive-2-wait-for-missing-entries.md), in the simulation. Both are open.
+- A backup failed with `unknown method WritePiece` when a node was downgraded while it ran. It exited with 1 and offered `--resume`, which was not tried.
+
+**Not checked on real processes:** unsynced writes, wrong clocks, full disks, TLS, the archive and `shard recover`. SIGKILL keeps the page cache, and the simulation's files have no descriptor, so no fault test would notice a sync thread that omitted its sync. That code was only read. The replay's shards were small, and no run was shown to include an urgent move.

@@ -134,3 +134,27 @@ Another model, which wrote none of these changes, judged them briefly and ran no
 | The simulated client waits eight times as long on a live node | The constant | It stands: the simulated client and the Go client share `LiveTimeoutFactor` |
 | `TestWritesLeaveOnlyANodeThatAnswersNoPing` | Its author's note | **Looser:** a busy client may send 8 pings a second, not 2. The test is new, and the note gives no reason. [Two were tried again](home-gateways.md#lossy-and-capped-nodes-behind-gateways-open), and failed a fault test |
 | `TestCopiesOfLargeRecordsStayWithinCollectorLimit` | Its author's note | Two tests merged, with the stricter limit of 80% |
+
+## From 46aac38 through d5c8363a
+
+A model that wrote none of these changes read the diff of every changed or deleted test, and of the simulation's checkers. Those not listed only follow an interface, or add cases.
+
+| Test | Verdict |
+|---|---|
+| `TestRestoresMatchHistoryUnderRandomFaults` (9fbaf103) | **Weakened after a failure, and not restored.** The gap after returning replicas needs no fault of a node, so it is a bug: ARCHIVE-1, now with a known-bug test. The exemption counts events of any shard and time. It covered 126 of seeds 1 to 250, of which 4 met a gap in their random restores. That one full disk suffices was not reproduced: in the seed that was read, three had filled. Wrong data still fails every seed. Two seeds [fail all the same](bug-archive-2-wait-for-missing-entries.md) |
+| `TestSizeCountsEveryKindOfLoad` | **Restored.** It was deleted with the shedder's file, but its function is in use |
+| Admission's three tests of overload | They moved to the sender's queue with the rule. Goodput and delay are as strict. **Looser:** refusals may go on for up to 270 ms after an overload, not 50 ms, because a request is now refused after its wait |
+| `TestInFlightLimitFollowsTheRateOfAnswers` | Looser by a change of behavior: refusals may begin at 0.9 of the timeout. A new test requires them by 0.95 |
+| `TestFullWindowHoldsBackOnlyTransactionsOfItsShard` | Its workload changed with the behavior: it states a timeout of 10 s, because an unstated one counts as 200 ms. It no longer covers a caller without a timeout |
+| The shedder's test, `TestOverloadedLeaderRefusesNoRequestWithCredit`, the assertions on `CopyPolicy` | Their mechanism is gone. `TestOnlyOverloadedFlowShedsUndecodedWrites` covers class, timeout and generation, but not a frozen parent |
+| The tests of entry spacing, `roundPacer` and the loop's interval | Their mechanisms are gone, and the tests of `flow/rounds` and `TestPacerDelaysReadsButNotWakes` cover the successor |
+| `TestWrongClockAndCongestedVoterDoNotMoveExpiry` | It stands. The assertions are the same, and the wait for recovery now starts when the fault has really ended |
+| The directory's network model | It stands: TCP keeps one connection's order |
+| The simulation accepts a late stop for log damage (359fb202) | It stands, as it accepts only a segment that the run has corrupted. Such damage used to stop the start, and now stops a running node |
+| `Check` omits `checkOwners` after `shard recover`; a node may exit as retired | Both concern only the new command. Linearizability is still checked there |
+| `TestWritesLeaveOnlyANodeThatAnswersNoPing` | It stands: the frozen clock waits for queries in flight, and no limit changed |
+| The tests of suspended and resumed restores | Stricter: they suspend at every marked request. Two match an error's text instead of its identity, because it now crosses a response |
+| `TestStreamsBeyondTheMemoryLimitRewriteRows` | Its successor measures the heap, which is the promise |
+| `TestRandomFaultsWithWatchers`, `TestRandomFaultsWithFollowerReads` | They stand. They add range deletes, and the second adds transactions and selecting clients |
+| `TestVariablesSetOnlySettings`, `FuzzReadPiece`, `BenchmarkWatchers` | `archive start` falls under the other branch; the fuzzer moved; the benchmark, which `go test` did not run by default, is deleted |
+| The known bugs of LOAD-13 and LOAD-37 | The first has four times the load. The second became a stricter ordinary test |
