@@ -98,9 +98,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	return result, err
 }
 
-// RunOnTarget runs the same load and checks on another store, without a split or watchers.
+// RunOnTarget runs the same load and checks on another store, without a split. With watchers, its connections must implement WatchSource.
 func RunOnTarget(ctx context.Context, options Options, target Target) (*Result, error) {
-	options.NoSplit, options.WatcherCount = true, 0
+	options.NoSplit = true
 	r, err := newRun(options)
 	if err != nil {
 		return nil, err
