@@ -45,13 +45,15 @@ In order of the builds. No run had a violation. Frozen, the unsplit shard served
 | | The leader killed; 14 s, one driver's log, no final check | not reported | 1,384 at the kill, and 1,999 and rising during the moves; 281 | |
 | 400a5e8 | 60,000/s, 45 s | 0 | 1,221; 264 | 36,000 |
 | 06902a8: learners forward at once | 60,000/s, 45 s | 0 | 1,130; 232 | 49,000 |
+| f87a3b6, alone on all 32 cores; three runs | 60,000/s, 45 s | 0 | 860; 270, then 815; 234, then 889; 211 | 34,000 to 37,000 |
 
 `TestSurgeOnBusyClusterFailsNoRequest` with its first load, 1.4 times what 3,000 clients get, passed four runs of six. The others failed 26,792 and 130,010
 requests, beside other work on the machine and its disk. That load is now 101,000 to 111,000 writes/s, about all that its six cores serve, so CI keeps the milder one.
 
 ## What remains
 
-- **The sale's worst second** came 10 and 18 s into the last two surges. Goodput dips by about one child's rate at about the times when moves end. The transfer's hold on writes and a cold new leader are the suspects; neither was traced.
+- **The second of the split** was the worst in all runs of f87a3b6, and served only about 70% of what the unsplit shard can.
+- Beside other work on the disk, the worst second came 10 and 18 s into the surge instead. Goodput dips by about one child's rate at about the times when moves end. The transfer's hold on writes and a cold new leader are the suspects; neither was traced.
 - The cut's syncs of directories still hold the processor, for 150 ms of a split into nine.
 - **150,000/s is not relieved in 10 s.** Nine leaders must move, three at a time, at 4 s or more each. Gateways then take 70 to 80% of every core, and the drivers nearly all of theirs, so this needs separate machines too.
 - A new leader that works off its backlog counts as overloaded 2 s after its snapshot, and sheds about ten small shards.
