@@ -26,6 +26,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -154,6 +155,9 @@ func (c *Client) GetClusterTime() time.Time {
 func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
 	c.dispatcher.startCall(request, timeout, done)
 }
+
+// ListCachedRoutes returns the routes that the client has learned, which the caller must not modify.
+func (c *Client) ListCachedRoutes() []*pb.Route { return c.routes.List(keys.Range{}) }
 
 // Close ends every unfinished request as rejected or unknown, and closes the
 // connections. It must not be called from a Submit callback.

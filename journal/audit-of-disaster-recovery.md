@@ -25,11 +25,22 @@ two voters of a shard were killed, usually after the third had been cut off. A l
 | Retired nodes of 7502f6a served stale reads and acknowledged writes beside a live node | They ignore the notice of retirement | The notice gives each retired node the highest disk epoch, so they refuse each other. That alone failed 4 of 11 runs: the cluster upgrades without them, and then refused their connections. With those allowed, 16 of 16 passed |
 | A recovered shard refused every range delete for 10 minutes | Each carries an idempotency key | A key that the call has generated is accepted. One derived from a gRPC caller's write ID is not, because its retry would delete later parts again |
 
-Two remain:
+One remains:
 
 - **RECOVER-1.** Retired nodes acknowledged a put while the only live node was down: two after a restart, and all three voters after a reboot. So did two that had been paused and blackholed, just after they resumed.
   They cannot tell that from the failure of a minority. Treating each restart as a reboot would cost every cluster availability, and cover only the first case.
-- **RECOVER-2.** An import that ran through a recovery with a lagging survivor succeeded without 9,308 of 200,000 records. A final check would only narrow that, because a recovery just after the command loses the same writes.
+
+## Loads that span a recovery
+
+An import that ran through a recovery with a lagging survivor succeeded without 9,308 of 200,000 records (RECOVER-2). The shard's mark had gone back, and the next batch moved it past the lost keys.
+It was first left open, because a recovery just after the command loses the same writes. But that success was true when it was reported, and this one was not.
+
+A recovered shard's generation starts an epoch above all others, so one number describes the start of a load. The checkpoint, the restore's marker and each cleared fence store it,
+and a command fails if a range that it loads has a higher one. It checks before it deletes that state, and again afterwards, because the deletion itself can wait for the recovery.
+An import without a checkpoint stores none, because its next run compares the handled keys.
+
+Two options were rejected without being built. Loading the lost range again by itself could undo clients' later deletes. Comparing every record at the end would read the whole load again.
+The cost of the chosen one is that a recovery which lost nothing also fails the command. The tests lose a whole shard; the run with a lagging survivor was not repeated.
 
 ## What held
 

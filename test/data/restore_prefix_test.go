@@ -103,7 +103,9 @@ type hookedStore struct {
 }
 
 func (s hookedStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
-	s.beforeStep(request.RestoreStep)
+	if request.RestoreStep != nil {
+		s.beforeStep(request.RestoreStep)
+	}
 	s.Client.Submit(request, timeout, done)
 }
 

@@ -3004,7 +3004,9 @@ type RestoreFence struct {
 	// Set by the shard: the original records are gone.
 	IsCleared bool `protobuf:"varint,6,opt,name=is_cleared,json=isCleared,proto3" json:"is_cleared,omitempty"`
 	// Set by the shard: the run has loaded all its ranges, and may have released some.
-	IsLoaded      bool `protobuf:"varint,7,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
+	IsLoaded bool `protobuf:"varint,7,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
+	// The epoch of the last `shard recover` before the run that has cleared the records.
+	RecoveryEpoch uint64 `protobuf:"varint,8,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3086,6 +3088,13 @@ func (x *RestoreFence) GetIsLoaded() bool {
 		return x.IsLoaded
 	}
 	return false
+}
+
+func (x *RestoreFence) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
 }
 
 // TxnLink summarizes the committed transactions across partitions that have written keys in [start, end).
@@ -4522,7 +4531,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fACTION_CLEAR\x10\x04\x12\x0f\n" +
 	"\vACTION_LOAD\x10\x05\x12\x12\n" +
 	"\x0eACTION_RELEASE\x10\x06\x12\x16\n" +
-	"\x12ACTION_MARK_LOADED\x10\a\"\xc0\x01\n" +
+	"\x12ACTION_MARK_LOADED\x10\a\"\xe7\x01\n" +
 	"\fRestoreFence\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
@@ -4532,7 +4541,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12\x1d\n" +
 	"\n" +
 	"is_cleared\x18\x06 \x01(\bR\tisCleared\x12\x1b\n" +
-	"\tis_loaded\x18\a \x01(\bR\bisLoaded\"x\n" +
+	"\tis_loaded\x18\a \x01(\bR\bisLoaded\x12%\n" +
+	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\"x\n" +
 	"\aTxnLink\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

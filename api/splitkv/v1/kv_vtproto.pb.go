@@ -946,6 +946,7 @@ func (m *RestoreFence) CloneVT() *RestoreFence {
 	r.Source = m.Source
 	r.IsCleared = m.IsCleared
 	r.IsLoaded = m.IsLoaded
+	r.RecoveryEpoch = m.RecoveryEpoch
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2508,6 +2509,9 @@ func (this *RestoreFence) EqualVT(that *RestoreFence) bool {
 		return false
 	}
 	if this.IsLoaded != that.IsLoaded {
+		return false
+	}
+	if this.RecoveryEpoch != that.RecoveryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5316,6 +5320,11 @@ func (m *RestoreFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsLoaded {
 		i--
 		if m.IsLoaded {
@@ -7393,6 +7402,9 @@ func (m *RestoreFence) SizeVT() (n int) {
 	}
 	if m.IsLoaded {
 		n += 2
+	}
+	if m.RecoveryEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13719,6 +13731,25 @@ func (m *RestoreFence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLoaded = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22386,6 +22417,25 @@ func (m *RestoreFence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLoaded = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,3 +51,6 @@ func (t Timestamp) Sub(other Timestamp) time.Duration {
 
 // Time converts t to a time.Time.
 func (t Timestamp) Time() time.Time { return time.UnixMicro(int64(t)) }
+
+// RecoveryEpochStride times the epoch of a `shard recover` is the first generation of each shard that it builds.
+const RecoveryEpochStride = 1_000_000

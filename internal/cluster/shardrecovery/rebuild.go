@@ -18,7 +18,7 @@ import (
 const (
 	// Lost nodes and clients may know higher numbers than any survivor. So a new shard's generation, term and replica IDs start
 	// at its epoch times counterStride, and its log at the epoch times indexStride. No stale route or watch cursor then matches.
-	counterStride = 1_000_000
+	counterStride = ids.RecoveryEpochStride
 	indexStride   = 10_000_000_000_000
 
 	rebuildPollInterval = 50 * time.Millisecond

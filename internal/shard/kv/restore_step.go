@@ -114,6 +114,7 @@ func (e *Evaluator) changeFences(write *Write, part keys.Range) (failure *pb.Fai
 		switch fenced = append(fenced, next.Range()); {
 		case step.Action == pb.RestoreStep_ACTION_CLEAR:
 			next.IsCleared, next.IsLoaded, next.Source = true, false, strings.Clone(step.Fence.Source)
+			next.RecoveryEpoch = step.Fence.RecoveryEpoch
 		case step.Action == pb.RestoreStep_ACTION_MARK_LOADED:
 			next.IsLoaded = true
 		case step.Action != pb.RestoreStep_ACTION_RELEASE:

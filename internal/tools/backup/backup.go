@@ -40,6 +40,7 @@ type Store interface {
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
 	ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error)
 	GetClusterTime() time.Time
+	ListCachedRoutes() []*pb.Route
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }
 

@@ -34,6 +34,8 @@ type checkpoint struct {
 	Generation uint64 `json:"generation,string"`
 	// ComparesEarlierRuns means that the import began without this checkpoint.
 	ComparesEarlierRuns bool `json:"compares_earlier_runs"`
+	// RecoveryEpoch is the recoveryCheck.startEpoch of the run that wrote the checkpoint.
+	RecoveryEpoch uint64 `json:"recovery_epoch,omitempty"`
 }
 
 // decodeCheckpoint takes the arguments of the command that would resume.
@@ -95,11 +97,12 @@ func (c *checkpointFile) checkInput(digest [sha256.Size]byte) error {
 	return nil
 }
 
-func (c *checkpointFile) saveImport(digest [sha256.Size]byte, generation uint64, comparesEarlierRuns bool) error {
+func (c *checkpointFile) saveImport(digest [sha256.Size]byte, generation, recoveryEpoch uint64, comparesEarlierRuns bool) error {
 	if c.file == nil {
 		return nil
 	}
 	saved := c.checkpoint
+	saved.RecoveryEpoch = recoveryEpoch
 	saved.InputDigest, saved.Generation, saved.ComparesEarlierRuns = hex.EncodeToString(digest[:]), generation, comparesEarlierRuns
 	if err := errors.Join(json.NewEncoder(c.file).Encode(saved), c.file.Sync()); err != nil {
 		return err

@@ -122,6 +122,8 @@ func (c *fakeCluster) ListRoutes(_ context.Context, span keys.Range) ([]*pb.Rout
 	return routes, nil
 }
 
+func (c *fakeCluster) ListCachedRoutes() []*pb.Route { return nil }
+
 func (c *fakeCluster) Submit(request *pb.Request, _ time.Duration, done func(*pb.Response)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -95,15 +95,18 @@ func (r *importRun) finishImport(ctx context.Context, checkpoint *checkpointFile
 		err = r.loadInput(ctx)
 	}
 	if errors.Is(err, errImportFinished) {
+		if err := r.recovery.checkRoutes(ctx); err != nil {
+			return err
+		}
 		r.options.Notify("another run has finished this import; comparing the input with the cluster")
 		r.omissions = Omissions{}
 		r.progress.startPhase("compared", r.input.ByteCount)
 		err = r.compareRange(ctx, keys.Range{})
 	}
-	if err != nil || r.hasKeptLaterChanges() {
+	if err = r.recovery.checkResult(ctx, err); err != nil || r.hasKeptLaterChanges() {
 		return err
 	}
-	return deleteMarks(ctx, r.store, r.root, r.childMarks)
+	return r.recovery.checkResult(ctx, deleteMarks(ctx, r.store, r.root, r.childMarks))
 }
 
 // hasKeptLaterChanges reports whether the run fails because of changes that a new import would undo.
@@ -117,11 +120,15 @@ func (r *importRun) openRoot(ctx context.Context, checkpoint *checkpointFile) er
 	id := sha256.Sum256(fmt.Appendf(nil, "%x overwrite=%t", r.input.Digest, r.options.Overwrite))
 	r.root = markName{start: r.input.GetFirstKey(), id: id[:markIDBytes], generation: checkpoint.Generation}
 	if r.root.generation != 0 {
-		r.comparesEarlierRuns = checkpoint.ComparesEarlierRuns
-		return r.checkUnfinished(ctx)
+		r.comparesEarlierRuns, r.recovery.startEpoch = checkpoint.ComparesEarlierRuns, checkpoint.RecoveryEpoch
+		return r.recovery.checkResult(ctx, r.checkUnfinished(ctx))
+	}
+	// The comparison finds what earlier recoveries have lost.
+	if err := r.recovery.readStartEpoch(ctx); err != nil {
+		return err
 	}
 	root, err := createMark(ctx, r.store, r.root)
-	if err == nil && r.options.Restart && root.isStarted() {
+	if err == nil && r.options.Restart && r.mayHaveEarlierRuns(root) {
 		if err = abandonImport(ctx, root); err == nil {
 			root, err = createMark(ctx, r.store, r.root)
 		}
@@ -130,8 +137,14 @@ func (r *importRun) openRoot(ctx context.Context, checkpoint *checkpointFile) er
 		return explainFirstMarkError(err)
 	}
 	r.root = root.markName
-	if r.comparesEarlierRuns = root.isStarted(); r.comparesEarlierRuns {
+	if r.comparesEarlierRuns = r.mayHaveEarlierRuns(root); r.comparesEarlierRuns {
 		r.options.Notify("continuing an unfinished import of the same input; the keys that it has handled are only compared")
 	}
-	return checkpoint.saveImport(r.input.Digest, r.root.generation, r.comparesEarlierRuns)
+	return checkpoint.saveImport(r.input.Digest, r.root.generation, r.recovery.startEpoch, r.comparesEarlierRuns)
+}
+
+// mayHaveEarlierRuns takes a result of createMark. A recovery can undo the start of a root,
+// but not that of its descendants. A root that was just created has the shard's last version.
+func (r *importRun) mayHaveEarlierRuns(root *loadMark) bool {
+	return root.isStarted() || r.recovery.startEpoch > 0 && root.shardVersion != root.generation
 }

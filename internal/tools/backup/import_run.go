@@ -27,8 +27,9 @@ type importRun struct {
 	expiry   expiryChecker
 	// offset is added to the input's versions, not to the shards' counters, so
 	// repeated and resumed imports of one input do not accumulate offsets.
-	offset  epochOffset
-	leaders leaderSlots
+	offset   epochOffset
+	leaders  leaderSlots
+	recovery recoveryCheck
 
 	// These are set before the first range is loaded.
 	root markName
@@ -46,6 +47,13 @@ func newImportRun(store Store, input *recordsort.Input, options ImportOptions, p
 	return &importRun{
 		store: store, input: input, options: options, progress: progress, expiry: expiryChecker{store: store},
 		offset: drawEpochOffset(minImportOffset), leaders: leaderSlots{store: store, slotCount: importRequestsPerLeader},
+		recovery: recoveryCheck{
+			store: store, remedy: "delete the import's checkpoint file, if it has one, and repeat it with --restart, which writes all its keys again",
+			isLoaded: func(span keys.Range) bool {
+				cursor, err := input.NewCursor(span)
+				return err != nil || cursor.HasNext()
+			},
+		},
 	}
 }
 

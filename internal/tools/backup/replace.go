@@ -23,8 +23,8 @@ import (
 
 // A replacement's only durable state is its fences. A run fences all ranges before it clears any, and marks all
 // as loaded before it releases any. So if one fence is gone and all others are marked, only releases remain, and clients may
-// have written the released keys. In every other state, a resumed run starts over. Only `shard recover` can leave a cleared,
-// unmarked fence beside a missing one.
+// have written the released keys. In every other state, or after a recovery of its keys, a resumed run starts over.
+// Only `shard recover` can leave a cleared, unmarked fence beside a missing one.
 
 const parallelReplaceCount = 4
 
@@ -51,6 +51,7 @@ type Replacement struct {
 	// laterTxns is nil unless source is the cluster's own archive.
 	laterTxns *pointintime.LaterTxns
 	spool     *batchSpool
+	recovery  recoveryCheck
 }
 
 // NewReplacement checks whether the ranges have an unfinished restore. ReadBackup and Run must follow, and then Close.
@@ -118,9 +119,18 @@ func selectRecords(ascending []*pb.Record, within keys.Range) []*pb.Record {
 
 // Run replaces the records. If it is interrupted, the ranges stay fenced.
 func (r *Replacement) Run(ctx context.Context, progress *Progress) error {
-	err := r.replaceRecords(ctx, progress)
+	r.recovery = recoveryCheck{
+		store: r.store, isLoaded: func(span keys.Range) bool { return len(r.Ranges.Intersect(span)) > 0 },
+		remedy: "repeat the restore with --resume --force, or without --resume if that finds no unfinished restore",
+	}
+	if err := r.recovery.readStartEpoch(ctx); err != nil {
+		return err
+	}
+	r.fence.RecoveryEpoch = r.recovery.startEpoch
+	err := r.recovery.checkResult(ctx, r.replaceRecords(ctx, progress))
 	if err == nil {
 		_, err = r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
+		err = r.recovery.checkResult(ctx, err)
 	}
 	if err != nil && !errors.Is(err, ErrNeedsForce) && !errors.Is(err, ErrInUse) && !errors.Is(err, ErrResumeMismatch) {
 		r.Notify("The prefixes may reject all requests until this command is repeated with --resume.")
@@ -146,6 +156,15 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 	}
 	hasGap := len(gaps) > 0
 	isReleasing := hasGap && !slices.ContainsFunc(status.Fences, func(fence *pb.RestoreFence) bool { return !fence.IsLoaded })
+	if cleared != nil && isReleasing { // A recovery may have lost the missing fences, with their records.
+		sinceClear := r.recovery
+		sinceClear.startEpoch = cleared.RecoveryEpoch
+		if err := sinceClear.checkRoutes(ctx); errors.Is(err, ErrShardRecovered) {
+			isReleasing = false
+		} else if err != nil {
+			return err
+		}
+	}
 	switch {
 	case len(fenced) == 0 && r.Resume:
 		return fmt.Errorf("%w: another command has finished the restore", ErrResumeMismatch)
@@ -154,7 +173,7 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 	case cleared != nil && isReleasing:
 		return nil
 	case cleared != nil && hasGap && !r.Force:
-		return fmt.Errorf("a shard's recovery has lost part of this restore, so it must start over, "+
+		return fmt.Errorf("a shard's recovery may have lost part of this restore, so it must start over, "+
 			"which discards what clients have written to the unfenced keys %v: %w", gaps, ErrNeedsForce)
 	case cleared == nil || hasGap:
 		err = r.fenceRanges(ctx, status)

@@ -14,9 +14,13 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-const lowestKey = "\x00"
+const (
+	lowestKey     = "\x00"
+	restoreRemedy = "repeat the restore without --resume, in a new cluster or after 'splitkv delete --all' has emptied this one"
+)
 
 // ErrNotEmpty means that a restore found records in its target.
 var ErrNotEmpty = errors.New("the cluster is not empty")
@@ -53,6 +57,10 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 		return err
 	}
 	run := b.newRestoreRun(store, progress)
+	if err := run.recovery.readStartEpoch(ctx); err != nil {
+		return err
+	}
+	run.marker.value.RecoveryEpoch = run.recovery.startEpoch
 	if err := run.takeOwnership(ctx); err != nil {
 		return err
 	}
@@ -70,6 +78,7 @@ type restoreRun struct {
 	marker   *restoreMarker
 	expiry   expiryChecker
 	leaders  leaderSlots
+	recovery recoveryCheck
 	// markGeneration proves to a shard that another has allowed marks.
 	markGeneration uint64
 	commandSlots   *semaphore.Weighted
@@ -89,6 +98,7 @@ func (b *Verified) newRestoreRun(store Store, progress *Progress) *restoreRun {
 		backup: b, store: store, progress: progress, marker: &restoreMarker{store: store, key: b.getMarkerKey()},
 		expiry: expiryChecker{store: store}, leaders: leaderSlots{store: store, slotCount: requestsPerLeader},
 		commandSlots: semaphore.NewWeighted(commandLoadCount),
+		recovery:     recoveryCheck{store: store, isLoaded: func(keys.Range) bool { return true }, remedy: restoreRemedy},
 	}
 }
 
@@ -119,10 +129,10 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.restoreRecords(ctx); err != nil {
+	if err := r.recovery.checkResult(ctx, r.restoreRecords(ctx)); err != nil {
 		return err
 	}
-	if err := deleteMarker(); err != nil {
+	if err := r.recovery.checkResult(ctx, deleteMarker()); err != nil {
 		return err
 	}
 	if deleteDescendants(ctx, r.store, r.marks); r.missingCount == 0 {

@@ -27,6 +27,8 @@ type markerValue struct {
 	HasMaxLoadTimeout bool   `json:"has_max_load_timeout"`
 	// LoadID names the marks of the records. It is empty until the idempotency results are restored.
 	LoadID string `json:"load_id"`
+	// RecoveryEpoch is the recoveryCheck.startEpoch of the first run.
+	RecoveryEpoch uint64 `json:"recovery_epoch,omitempty"`
 }
 
 // restoreMarker is one run's hold on that key. It bounds how long the run's loads can apply, so that a

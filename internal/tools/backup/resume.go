@@ -26,13 +26,16 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 		return err
 	}
 	isUnfinished := run.marker.version != 0
+	if err := run.resumeRecoveryCheck(ctx); err != nil {
+		return err
+	}
 	progress.startPhase("compared", b.getByteCount())
 	if err := visitSections(ctx, b.sections, commandLoadCount, func(ctx context.Context, next *section) error {
 		defer progress.add(int(next.RecordCount), int(next.ByteCount))
 		return run.compareSection(ctx, next, isUnfinished)
 	}); err != nil || !isUnfinished {
 		progress.startPhase("restored", 0)
-		return err
+		return run.recovery.checkResult(ctx, err)
 	}
 	if err := run.takeOwnership(ctx); err != nil {
 		return err
@@ -43,6 +46,15 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 		}
 	}
 	return run.finishRestore(ctx)
+}
+
+// resumeRecoveryCheck starts a new check if there is no marker, because the run then compares every record.
+func (r *restoreRun) resumeRecoveryCheck(ctx context.Context) error {
+	if r.marker.version == 0 {
+		return r.recovery.readStartEpoch(ctx)
+	}
+	r.recovery.startEpoch = r.marker.getValue().RecoveryEpoch
+	return r.recovery.checkRoutes(ctx)
 }
 
 // startFirstRestore refuses an empty store whose version counters show that it has been restored.
