@@ -23,10 +23,14 @@ func (n *Node) newWatchHub(clusterID string) *watch.Hub {
 
 // OpenWatch starts a watch. An error is a gRPC status.
 func (n *Node) OpenWatch(request *pb.WatchRequest) (*watch.Watcher, error) {
-	if version := n.GetClusterVersion(); !version.Allows(ids.FeatureWatch) {
-		return nil, status.Errorf(codes.FailedPrecondition, "a watch needs cluster version %d, and the cluster is at version %d", ids.FeatureWatch, version)
+	switch failure := n.checkFeature(ids.FeatureWatch, "the request is a watch"); {
+	case failure == nil:
+		return n.watches.Open(request)
+	case failure.Reason == pb.Failure_REASON_UNAVAILABLE:
+		return nil, status.Error(codes.Unavailable, failure.Message)
+	default:
+		return nil, status.Error(codes.FailedPrecondition, failure.Message)
 	}
-	return n.watches.Open(request)
 }
 
 func (n *Node) sendWatchQuery(to ids.NodeID, query *peerpb.WatchQuery) bool {

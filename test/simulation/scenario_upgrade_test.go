@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
@@ -57,6 +60,36 @@ func TestClusterVersionRisesOnlyAfterEveryDiskRefusesOlderRelease(t *testing.T) 
 		for _, m := range s.Machines {
 			s.WaitUntil("every node uses the new version", func() bool { return isUpgraded(m) })
 		}
+	}, withFirstClusterVersion)
+}
+
+func TestWatchRefusalIsRetryableOnNodeThatMissedNewVersion(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		openWatch := func(m *Machine) codes.Code {
+			code := codes.Unknown
+			m.Call(func(n *node.Node) {
+				_, err := n.OpenWatch(&pb.WatchRequest{})
+				code = status.Code(err)
+			})
+			s.WaitUntil("the node answers", func() bool { return code != codes.Unknown })
+			return code
+		}
+		s.Equal(codes.FailedPrecondition, openWatch(s.leader))
+
+		s.SetAutomation(true)
+		for _, m := range s.Machines {
+			m.InstallRelease(ids.MaxClusterVersion)
+		}
+		s.WaitUntil("a node uses the new version", func() bool { return slices.ContainsFunc(s.Machines, isUpgraded) })
+		lagging := s.Machines[slices.IndexFunc(s.Machines, func(m *Machine) bool { return !isUpgraded(m) })]
+		partition := s.Network.Drop(func(*Packet) bool { return true })
+		lagging.Kill()
+		lagging.Start()
+		s.WaitUntil("the node runs", lagging.IsRunning)
+		if code := openWatch(lagging); code != codes.OK { // The node may find the version in its own log.
+			s.Equal(codes.Unavailable, code)
+		}
+		partition.Release()
 	}, withFirstClusterVersion)
 }
 
