@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
 
 const electionTimeout = 30 * time.Second
@@ -41,7 +43,7 @@ func newEtcdLauncher(binary string, coresPerMember int) (*etcdLauncher, error) {
 	return &etcdLauncher{binary, cores}, err
 }
 
-// runTrial runs the benchmark on a new cluster, with every client at its leader.
+// runTrial runs the benchmark on a new cluster, with every writer at its leader.
 func (l *etcdLauncher) runTrial(ctx context.Context, options bench.Options) (*bench.Result, error) {
 	group, err := servers.NewGroup(l.memberCores)
 	if err != nil {
@@ -68,11 +70,17 @@ func (l *etcdLauncher) runTrial(ctx context.Context, options bench.Options) (*be
 	}
 	connect := func(context.Context, int) (bench.Connection, error) {
 		channel, err := rpc.Dial(leader, nil)
-		return newEtcdWatchSource(channel), err
+		return newEtcdConnection(channel), err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
 	}
 	return bench.RunOnTarget(ctx, options, bench.Target{
 		ConnectLoad: connect, ConnectBulk: connect,
-		SampleNodes: func(context.Context) []*pb.GetNodeResponse { return group.SampleProcesses() },
+		WatcherCommand: []string{executable, "--watch-etcd", strings.Join(group.ClientAddresses, ",")},
+		DriverCores:    localcluster.ListAllowedCores()[servers.Count*options.Local.CoresPerNode:],
+		SampleNodes:    func(context.Context) []*pb.GetNodeResponse { return group.SampleProcesses() },
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,12 +15,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/bench/watchcheck"
 )
 
-// etcdWatchSource is a bench.WatchSource on etcd's own client, which carries all its watches in one stream.
+// etcdWatchSource is a watchcheck.Source on etcd's own client, which carries all its watches in one stream.
 type etcdWatchSource struct {
-	bench.Connection
 	stub         etcdserverpb.KVClient
 	watcher      clientv3.Watcher
 	progressOnce sync.Once
@@ -32,9 +34,19 @@ type revisionMark struct {
 	revision int64
 }
 
+// serveEtcdWatchers is the watchers' process. Its clients are spread over all members, as splitkv's are.
+func serveEtcdWatchers(ctx context.Context, addresses []string) error {
+	clientCount := 0
+	return watchcheck.Serve(ctx, os.Stdin, os.Stdout, bench.PinProcess, func() (watchcheck.Source, error) {
+		clientCount++
+		channel, err := rpc.Dial(addresses[clientCount%len(addresses)], nil)
+		return newEtcdWatchSource(channel), err
+	})
+}
+
 func newEtcdWatchSource(channel *grpc.ClientConn) *etcdWatchSource {
 	return &etcdWatchSource{
-		Connection: newEtcdConnection(channel), stub: etcdserverpb.NewKVClient(channel),
+		stub:    etcdserverpb.NewKVClient(channel),
 		watcher: clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(channel), clientv3.NewCtxClient(context.Background())),
 	}
 }

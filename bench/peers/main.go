@@ -64,10 +64,17 @@ func main() {
 	pflag.IntVar(&c.options.WatcherCount, "watchers", 0, "run this many watchers at the first rates, without a search, and print each result as JSON")
 	pflag.IntVar(&c.repeatCount, "repeats", 3, "searches of each store, in alternation")
 	pflag.StringVar(&c.jsonPath, "json", "", "file for every trial and each best run")
+	watchedAddresses := pflag.StringSlice("watch-etcd", nil, "run the watchers of a trial, which starts this process")
+	pflag.Lookup("watch-etcd").Hidden = true
 	pflag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := c.compareStores(ctx)
+	var err error
+	if len(*watchedAddresses) > 0 {
+		err = serveEtcdWatchers(ctx, *watchedAddresses)
+	} else {
+		err = c.compareStores(ctx)
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +29,10 @@ type Target struct {
 	// SampleNodes returns the resource use of each server process, always in
 	// the same order, with nil for one that did not answer.
 	SampleNodes func(context.Context) []*pb.GetNodeResponse
+	// WatcherCommand is the command line of a process that runs watchcheck.Serve.
+	WatcherCommand []string
+	// DriverCores, if set, are those to which this process is pinned. Watchers get half of them.
+	DriverCores []int
 }
 
 // cluster is a splitkv cluster under test.
@@ -84,7 +91,7 @@ func (c *cluster) releaseResources() (err error) {
 	return err
 }
 
-func (c *cluster) getTarget() Target {
+func (c *cluster) getTarget() (Target, error) {
 	connectStream := func(isNaive bool) Connect {
 		return func(ctx context.Context, _ int) (Connection, error) {
 			return c.connectClient(ctx, isNaive)
@@ -93,6 +100,17 @@ func (c *cluster) getTarget() Target {
 	target := Target{
 		ConnectLoad: connectStream(c.options.NaiveClients), ConnectBulk: connectStream(false),
 		SampleNodes: c.sampleNodes,
+	}
+	executable, err := os.Executable()
+	files := c.options.TLSFiles
+	target.WatcherCommand = []string{
+		cmp.Or(c.options.Local.Binary, executable), "bench", "watchers", "--endpoints", strings.Join(c.endpoints, ","), "--cluster-id", c.id,
+	}
+	if c.tls != nil {
+		target.WatcherCommand = append(target.WatcherCommand, "--cacert", files.CA, "--cert", files.Cert, "--key", files.Key)
+	}
+	if c.options.Local.CoresPerNode > 0 {
+		target.DriverCores = c.local.ListSpareCores()
 	}
 	switch c.options.Interface {
 	case interfaceFrames:
@@ -105,7 +123,7 @@ func (c *cluster) getTarget() Target {
 			return newStubConnection(channel, rpc.Identity{ClusterID: c.id}), err
 		}
 	}
-	return target
+	return target, err
 }
 
 func (c *cluster) sampleNodes(ctx context.Context) []*pb.GetNodeResponse {

@@ -95,7 +95,5 @@ func (r *run) runEvents(ctx context.Context, result *Result) error {
 func (r *run) getHeadroomBytes() uint64 {
 	expectedBytes := (r.options.Rate*float64(r.options.SaleCount) + r.options.Background.getTotalRate()) *
 		r.options.Duration.Seconds() * garbageBytesPerWrite
-	const garbageBytesPerWatcher = 0.5 // and write: 512 bytes for an event of one section in 1,024
-	expectedBytes += r.options.Rate * r.options.Duration.Seconds() * float64(r.options.WatcherCount) * garbageBytesPerWatcher
 	return uint64(min(expectedBytes, maxHeadroomBytes, float64(runtime.GOMAXPROCS(0))*maxHeadroomBytes/8))
 }

@@ -111,6 +111,7 @@ func (c *cluster) createCertificates(directory string) error {
 	if err != nil {
 		return err
 	}
+	c.options.TLSFiles = TLSFiles{ca.CertFile, files.CertFile, files.KeyFile}
 	c.tls, err = security.LoadClientTLS(ca.CertFile, files.CertFile, files.KeyFile)
 	return err
 }

@@ -28,6 +28,7 @@ type Options struct {
 	Endpoints []string
 	ClusterID string
 	TLS       *tls.Config
+	TLSFiles  TLSFiles
 	Local     LocalOptions
 
 	Mix string
@@ -73,6 +74,8 @@ type Options struct {
 	CopyBytesPerSecond int64
 	Verify             bool
 	SplitTimeout       time.Duration
+	// MoveCount replicas of each child move to other nodes after the split.
+	MoveCount int
 	// Each of Faults gets a split of its own, and starts FaultDelay into it.
 	Faults                    []string
 	FaultDelay, FaultDuration time.Duration
@@ -80,6 +83,9 @@ type Options struct {
 	ProfileDirectory string
 	Observer         Observer
 }
+
+// TLSFiles are the paths from which Options.TLS was loaded. The watchers' process loads them again.
+type TLSFiles struct{ CA, Cert, Key string }
 
 // LocalOptions describe a cluster that the run starts and removes.
 type LocalOptions struct {
@@ -174,6 +180,8 @@ func (o Options) Validate() error {
 		return errors.New("--callers, --scanners and --scan-rate must not be negative, and --scan-timeout at least 1ms")
 	case o.WatcherCount < 0 || o.WatcherCount > maxWatcherCount:
 		return fmt.Errorf("--watchers is %d; expected 0 to %d", o.WatcherCount, maxWatcherCount)
+	case o.MoveCount < 0 || o.MoveCount > 0 && (o.Local.NodeCount <= 3 || !o.Local.FreezeAutomation || o.NoSplit):
+		return fmt.Errorf("--moves is %d; expected 0, or more with a split, --freeze-automation and over 3 --local-nodes", o.MoveCount)
 	case o.ConnectionCount < 1 || o.MaxInFlight < 1:
 		return errors.New("--connections and --max-in-flight must be positive")
 	case o.SaleCount < 1 || o.SaleCount > maxSaleCount:

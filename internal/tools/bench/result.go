@@ -3,8 +3,10 @@ package bench
 import (
 	"time"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
 	"github.com/finchline/splitkv/internal/tools/bench/driver"
+	"github.com/finchline/splitkv/internal/tools/bench/watchcheck"
 )
 
 // Result is the outcome of a run. docs/benchmark.md defines each field.
@@ -33,19 +35,19 @@ type Result struct {
 	Violations      []checker.Violation    `json:"violations,omitempty"`
 	CheckedRowCount int64                  `json:"checked_row_count"`
 
-	P50Ms               float64           `json:"p50_ms"`
-	P99Ms               float64           `json:"p99_ms"`
-	P999Ms              float64           `json:"p999_ms"`
-	MaxMs               float64           `json:"max_ms"`
-	WorstSecondP99Ms    float64           `json:"worst_second_p99_ms"`
-	MaxWritePauseMs     float64           `json:"max_write_pause_ms"`
-	RefusalP99Ms        float64           `json:"refusal_p99_ms"`
-	TimeToReliefSeconds *float64          `json:"time_to_relief_seconds"`
-	ReconnectSeconds    float64           `json:"reconnect_seconds,omitempty"`
-	Neighbor            *NeighborResult   `json:"neighbor,omitempty"`
-	Background          *BackgroundResult `json:"background,omitempty"`
-	Scans               *ScanResult       `json:"scans,omitempty"`
-	Watch               *WatchResult      `json:"watch,omitempty"`
+	P50Ms               float64            `json:"p50_ms"`
+	P99Ms               float64            `json:"p99_ms"`
+	P999Ms              float64            `json:"p999_ms"`
+	MaxMs               float64            `json:"max_ms"`
+	WorstSecondP99Ms    float64            `json:"worst_second_p99_ms"`
+	MaxWritePauseMs     float64            `json:"max_write_pause_ms"`
+	RefusalP99Ms        float64            `json:"refusal_p99_ms"`
+	TimeToReliefSeconds *float64           `json:"time_to_relief_seconds"`
+	ReconnectSeconds    float64            `json:"reconnect_seconds,omitempty"`
+	Neighbor            *NeighborResult    `json:"neighbor,omitempty"`
+	Background          *BackgroundResult  `json:"background,omitempty"`
+	Scans               *ScanResult        `json:"scans,omitempty"`
+	Watch               *watchcheck.Result `json:"watch,omitempty"`
 
 	SplitState          string         `json:"split_state"`
 	SplitSeconds        float64        `json:"split_seconds"`
@@ -91,6 +93,7 @@ type SplitResult struct {
 	start, end             time.Duration
 	unverifiedReplicaCount int
 	endTimeMicros          int64
+	childIDs               []ids.ShardID
 }
 
 // FaultResult describes one injected fault.

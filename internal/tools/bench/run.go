@@ -90,7 +90,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 			return nil, err
 		}
 	}
-	r.target = r.cluster.getTarget()
+	if r.target, err = r.cluster.getTarget(); err != nil {
+		return nil, err
+	}
 	if result, err = r.measureTarget(ctx); err != nil {
 		return nil, err
 	}
@@ -98,7 +100,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	return result, err
 }
 
-// RunOnTarget runs the same load and checks on another store, without a split. With watchers, its connections must implement WatchSource.
+// RunOnTarget runs the same load and checks on another store, without a split.
 func RunOnTarget(ctx context.Context, options Options, target Target) (*Result, error) {
 	options.NoSplit = true
 	r, err := newRun(options)
@@ -199,7 +201,7 @@ func (r *run) measureTarget(ctx context.Context) (*Result, error) {
 	if r.watchers, err = r.startWatchers(ctx); err != nil {
 		return nil, err
 	}
-	defer r.watchers.stop()
+	defer r.watchers.stopProcess()
 	if err := r.offerLoad(ctx, result); err != nil {
 		return nil, err
 	}

@@ -67,6 +67,9 @@ func (r *run) runSplits(ctx context.Context, sale *workload.Sale, faults []strin
 			r.injections = append(r.injections, injected)
 		}
 		r.mutex.Unlock()
+		if err := r.moveChildren(ctx, split); err != nil {
+			return err
+		}
 		if err := sleepFor(ctx, settleDuration); err != nil {
 			return err
 		}
@@ -101,6 +104,7 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 		case err == nil:
 			split.ID, split.ParentID, split.Key, split.IsAutomatic = begun.Id, begun.ParentId, string(begun.Key), begun.Automatic
 			split.ParentDiskBytes, split.ChildCount = shard.Load.GetDiskBytes(), len(begun.ListChildIDs())
+			split.childIDs = begun.ListChildIDs()
 			r.options.reportEvent("Split %d of shard %d into %d children began at key %q", begun.Id, begun.ParentId, split.ChildCount, begun.Key)
 			return shard.Route, nil
 		case code == codes.FailedPrecondition && !needsKey:

@@ -10,16 +10,33 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/platform/heap"
 	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/bench/watchcheck"
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
 
 func newBenchCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "bench", Short: "Measure a cluster under a checked workload"}
-	command.AddCommand(newBenchOnSaleCommand(options), newBenchSpreadCommand(options))
+	command.AddCommand(newBenchOnSaleCommand(options), newBenchSpreadCommand(options), newBenchWatchersCommand(options))
 	return command
+}
+
+func newBenchWatchersCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "watchers", Short: "Run the watchers of `bench onsale`, which starts this command", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			tlsConfig, err := options.loadTLS()
+			if err != nil {
+				return err
+			}
+			return watchcheck.Serve(command.Context(), command.InOrStdin(), command.OutOrStdout(), bench.PinProcess, func() (watchcheck.Source, error) {
+				return client.New(command.Context(), client.Config{Endpoints: options.endpoints, TLS: tlsConfig, ClusterID: options.clusterID})
+			})
+		},
+	}
 }
 
 // onSaleFlags are the flags of `bench onsale`. Results of different versions
@@ -102,6 +119,7 @@ func (f *onSaleFlags) addSplitFlags(flags *pflag.FlagSet) {
 	flags.Var((*byteSize)(&f.CopyBytesPerSecond), "copy-rate", "bytes per second of a copy cut (default the node's)")
 	flags.BoolVar(&f.Verify, "verify", false, "also compare parent and children on every replica")
 	flags.DurationVar(&f.SplitTimeout, "split-timeout", f.SplitTimeout, "longest wait for a split to end")
+	flags.IntVar(&f.MoveCount, "moves", 0, "replicas of each child that then move to spare nodes")
 	flags.StringSliceVar(&f.Faults, "faults", nil,
 		"faults, each inside a split of its own unless --no-split: "+strings.Join(bench.ListFaultNames(), ", "))
 	flags.DurationVar(&f.FaultDelay, "fault-delay", 0, "time from a split's begin to its fault")
@@ -140,6 +158,7 @@ func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) 
 		return err
 	}
 	f.Endpoints, f.ClusterID, f.Observer = options.endpoints, options.clusterID, &benchPrinter{output: command.ErrOrStderr()}
+	f.TLSFiles = bench.TLSFiles{CA: options.caFile, Cert: options.certFile, Key: options.keyFile}
 	var result *bench.Result
 	if f.findCapacity {
 		capacity, searchErr := bench.FindCapacity(command.Context(), f.Options, bench.Run)

@@ -53,13 +53,27 @@ type Report struct {
 func (r *Report) Add(key []byte, violation *Violation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.counts == nil {
-		r.counts = map[Kind]int64{}
-	}
-	r.counts[violation.Kind]++
+	r.addCountLocked(violation.Kind, 1)
 	if r.counts[violation.Kind] <= maxExamplesPerKind {
 		r.examples = append(r.examples, Violation{violation.Kind, string(key), violation.Detail})
 	}
+}
+
+// AddSummary adds the result of another Report's Summarize.
+func (r *Report) AddSummary(counts map[Kind]int64, examples []Violation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for kind, count := range counts {
+		r.addCountLocked(kind, count)
+	}
+	r.examples = append(r.examples, examples...)
+}
+
+func (r *Report) addCountLocked(kind Kind, count int64) {
+	if r.counts == nil {
+		r.counts = map[Kind]int64{}
+	}
+	r.counts[kind] += count
 }
 
 // Summarize returns the number of violations of each kind, and examples.

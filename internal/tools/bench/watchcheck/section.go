@@ -9,7 +9,6 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
 )
@@ -23,10 +22,12 @@ type Section struct {
 	keys       []string
 	keyIndexes map[string]int
 	// watcherRows has each watcher's map of the range, by key index, and finalRows that of the final scan.
-	watcherRows [][]row
-	finalRows   map[int]row
-	puts        map[putID]put
-	statistics  Statistics
+	watcherRows      [][]row
+	finalRows        map[int]row
+	acknowledgements map[putID]Acknowledgement
+	// putEvents is a list of chunks, so that growing it copies nothing.
+	putEvents  [][]putEvent
+	statistics Statistics
 }
 
 // row is a key's last record. It remains after a deletion or an expiry.
@@ -41,16 +42,21 @@ type putID struct {
 	version  uint64
 }
 
-// put joins a write's acknowledgement with its events, which arrive in either order.
-type put struct {
-	Acknowledgement
-	eventCount        int
+// putEvent is one watcher's event of a put.
+type putEvent struct {
+	version           uint64
+	unixMicros        int64
+	keyIndex          int32
 	hasReplacedRecord bool
 }
 
+const putEventChunkLength = 256
+
 // Acknowledgement describes an applied write that left a record.
 type Acknowledgement struct {
+	Version    uint64
 	UnixMicros int64
+	KeyLength  int32
 	// IsMeasured includes the write in Statistics.PutLags.
 	IsMeasured bool
 	// WasAbsent means that the write's condition required an absent key.
@@ -71,13 +77,13 @@ func NewStatistics() Statistics {
 
 const maxLagMicros = int64(time.Hour / time.Microsecond)
 
-func recordLag(lags *hdrhistogram.Histogram, micros int64, count int) {
-	_ = lags.RecordValues(min(max(micros, 0), maxLagMicros), int64(count)) // in range
+func recordLag(lags *hdrhistogram.Histogram, micros int64) {
+	_ = lags.RecordValue(min(max(micros, 0), maxLagMicros)) // in range
 }
 
 // NewSection returns a Section that adds its violations to report.
 func NewSection(watcherCount int, report *checker.Report) *Section {
-	s := &Section{report: report, keyIndexes: map[string]int{}, finalRows: map[int]row{}, puts: map[putID]put{}, statistics: NewStatistics()}
+	s := &Section{report: report, keyIndexes: map[string]int{}, finalRows: map[int]row{}, statistics: NewStatistics()}
 	s.watcherRows = make([][]row, watcherCount)
 	return s
 }
@@ -98,18 +104,6 @@ func (s *Section) reportViolation(kind checker.Kind, keyIndex int, format string
 	s.report.Add([]byte(s.keys[keyIndex]), &checker.Violation{Kind: kind, Detail: fmt.Sprintf(format, arguments...)})
 }
 
-// RecordAcknowledgement makes CheckCompleteness expect an event of the write from every watcher.
-func (s *Section) RecordAcknowledgement(key string, version uint64, acknowledgement Acknowledgement) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	id := putID{s.internKey(key), version}
-	write := s.puts[id]
-	if write.Acknowledgement = acknowledgement; write.IsMeasured {
-		recordLag(s.statistics.PutLags, 0, write.eventCount)
-	}
-	s.puts[id] = write
-}
-
 // ApplyEvents updates a watcher's map with events that it received at now.
 func (s *Section) ApplyEvents(watcherIndex int, events []client.Event, now time.Time) {
 	s.mutex.Lock()
@@ -127,10 +121,10 @@ func (s *Section) ApplyEvents(watcherIndex int, events []client.Event, now time.
 		case client.EventExpire:
 			isInOrder = previous == next
 			next.isPresent, next.isExpired = false, true
-			recordLag(s.statistics.ExpiryLags, now.Sub(event.ExpiresAt).Microseconds(), 1)
+			recordLag(s.statistics.ExpiryLags, now.Sub(event.ExpiresAt).Microseconds())
 		default:
 			isInOrder = next.version > previous.version
-			s.recordPutEvent(putID{keyIndex, event.Version}, previous.isPresent, now)
+			s.recordPutEvent(putEvent{event.Version, now.UnixMicro(), int32(keyIndex), previous.isPresent})
 		}
 		if !isInOrder {
 			s.reportViolation(checker.WatchOrder, keyIndex, "watcher %d received %v of version %d after %+v", watcherIndex, event.Kind, event.Version, previous)
@@ -141,19 +135,24 @@ func (s *Section) ApplyEvents(watcherIndex int, events []client.Event, now time.
 	}
 }
 
-func (s *Section) recordPutEvent(id putID, hasReplacedRecord bool, now time.Time) {
-	write := s.puts[id]
-	write.eventCount, write.hasReplacedRecord = write.eventCount+1, write.hasReplacedRecord || hasReplacedRecord
-	if s.puts[id] = write; write.IsMeasured {
-		recordLag(s.statistics.PutLags, now.UnixMicro()-write.UnixMicros, 1)
+func (s *Section) recordPutEvent(event putEvent) {
+	if len(s.putEvents) == 0 || len(s.putEvents[len(s.putEvents)-1]) == putEventChunkLength {
+		s.putEvents = append(s.putEvents, make([]putEvent, 0, putEventChunkLength))
 	}
+	last := &s.putEvents[len(s.putEvents)-1]
+	*last = append(*last, event)
 }
 
-// RecordFinalScan stores the range's records, as read after the last write.
-func (s *Section) RecordFinalScan(records []*pb.Record) {
+// RecordHistory stores what CheckCompleteness expects.
+func (s *Section) RecordHistory(history History) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, record := range records {
+	s.acknowledgements = make(map[putID]Acknowledgement, len(history.Acknowledgements))
+	for _, write := range history.Acknowledgements {
+		s.acknowledgements[putID{s.internKey(string(history.Keys[:write.KeyLength])), write.Version}] = write
+		history.Keys = history.Keys[write.KeyLength:]
+	}
+	for _, record := range history.FinalScan {
 		s.finalRows[s.internKey(string(record.Key))] = row{version: record.Version, checksum: crc32.ChecksumIEEE(record.Value), isPresent: true}
 	}
 }
@@ -163,12 +162,25 @@ func (s *Section) RecordFinalScan(records []*pb.Record) {
 func (s *Section) CheckCompleteness(total *Statistics) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, write := range s.puts {
-		if write.eventCount < len(s.watcherRows) {
-			s.reportViolation(checker.WatchGap, id.keyIndex, "%d of %d watchers received version %d", write.eventCount, len(s.watcherRows), id.version)
+	eventCounts := map[putID]int{}
+	for id := range s.acknowledgements {
+		eventCounts[id] = 0
+	}
+	for _, chunk := range s.putEvents {
+		for _, event := range chunk {
+			id := putID{int(event.keyIndex), event.version}
+			write := s.acknowledgements[id]
+			if eventCounts[id]++; write.IsMeasured {
+				recordLag(s.statistics.PutLags, event.unixMicros-write.UnixMicros)
+			}
+			if write.WasAbsent && event.hasReplacedRecord {
+				s.reportViolation(checker.WatchGap, id.keyIndex, "version %d was written to an absent key, but no deletion or expiry preceded its event", id.version)
+			}
 		}
-		if write.WasAbsent && write.hasReplacedRecord {
-			s.reportViolation(checker.WatchGap, id.keyIndex, "version %d was written to an absent key, but no deletion or expiry preceded its event", id.version)
+	}
+	for id, eventCount := range eventCounts {
+		if eventCount < len(s.watcherRows) {
+			s.reportViolation(checker.WatchGap, id.keyIndex, "%d of %d watchers received version %d", eventCount, len(s.watcherRows), id.version)
 		}
 	}
 	for watcherIndex, rows := range s.watcherRows {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
 )
@@ -29,15 +28,16 @@ var history = []client.Event{
 }
 
 // checkEvents gives one watcher history before the acknowledgements, and another events 200 µs after them.
-func checkEvents(events []client.Event, finalSeats ...*pb.Record) (map[checker.Kind]int64, Statistics) {
+func checkEvents(events []client.Event, finalSeats ...ScannedRecord) (map[checker.Kind]int64, Statistics) {
 	report, statistics := &checker.Report{}, NewStatistics()
 	section := NewSection(2, report)
 	section.ApplyEvents(0, history, acknowledgementTime)
+	writes := History{FinalScan: append(finalSeats, ScannedRecord{Key: []byte("cart"), Version: 1, Value: []byte{1}})}
 	for version := uint64(2); version <= 4; version++ {
-		section.RecordAcknowledgement("seat", version, Acknowledgement{UnixMicros: acknowledgementTime.UnixMicro(), IsMeasured: true, WasAbsent: true})
+		writes.AddAcknowledgement("seat", Acknowledgement{Version: version, UnixMicros: acknowledgementTime.UnixMicro(), IsMeasured: true, WasAbsent: true})
 	}
 	section.ApplyEvents(1, events, acknowledgementTime.Add(200*time.Microsecond))
-	section.RecordFinalScan(append(finalSeats, &pb.Record{Key: []byte("cart"), Version: 1, Value: []byte{1}}))
+	section.RecordHistory(writes)
 	section.CheckCompleteness(&statistics)
 	counts, _ := report.Summarize()
 	return counts, statistics
@@ -50,7 +50,7 @@ func TestCompleteHistoryHasNoViolation(t *testing.T) {
 	require.Zero(t, statistics.PutLags.ValueAtPercentile(50))
 	require.EqualValues(t, 200, statistics.PutLags.ValueAtPercentile(99))
 
-	counts, _ = checkEvents(history, &pb.Record{Key: []byte("seat"), Version: 4, Value: []byte{4}})
+	counts, _ = checkEvents(history, ScannedRecord{Key: []byte("seat"), Version: 4, Value: []byte{4}})
 	require.Empty(t, counts, "a record may expire after the final scan")
 }
 
