@@ -99,6 +99,10 @@ On one shared disk, an import wrote 1,205 MiB/s, about the rate of a plain copy.
 The profile has no peak. With 64 bytes, before these changes, flushes took about 20%, fetches and evaluation 18%, page faults 16%, system calls 13%, memory tables 10% and decoding 8%.
 Ingesting finished tables would save an estimated third, and half of the disk's writes. It was not built: versions are assigned at evaluation, and cuts, captures, watches and the archive all read rows from the log.
 
+One more run, of 5be4dd3 under `perf` with 2 GiB of 256-byte values, imported at 278 MiB/s, backed up at 1,165 and restored at 305. The nodes took 49 and 52 core-seconds for the two loads,
+so they used only 6.7 and 7.8 of their 12 cores. Of all samples, which include the proxy, the backup and the final checks, flushes had 11.7%, applying 7.5%, compactions 3.5%, the log 3.4%,
+fetches 3.0% and evaluation 2.7%. So loads still compact; which of the two does, and why, was not traced.
+
 ## Restore
 
 Restore proved by version counters that a record was unwritten, which allowed one request for each shard. Verification now divides each piece into sections of 8 to 64 MiB, with a checksum for each block, and each section has a mark.
