@@ -25,7 +25,7 @@ two voters of a shard were killed, usually after the third had been cut off. A l
 | Retired nodes of 7502f6a served stale reads and acknowledged writes beside a live node | They ignore the notice of retirement | The notice gives each retired node the highest disk epoch, so they refuse each other. That alone failed 4 of 11 runs: the cluster upgrades without them, and then refused their connections. With those allowed, 16 of 16 passed |
 | A recovered shard refused every range delete for 10 minutes | Each carries an idempotency key | A key that the call has generated is accepted. One derived from a gRPC caller's write ID is not, because its retry would delete later parts again |
 
-One remains:
+One was [fixed later](bug-recover-1-retired-majority.md):
 
 - **RECOVER-1.** Retired nodes acknowledged a put while the only live node was down: two after a restart, and all three voters after a reboot. So did two that had been paused and blackholed, just after they resumed.
   They cannot tell that from the failure of a minority. Treating each restart as a reboot would cost every cluster availability, and cover only the first case.

@@ -111,6 +111,7 @@ type Node struct {
 	routes  *routing.Table
 
 	diskCheck     diskCheck
+	membership    membershipCheck
 	peerEpochs    *peerEpochs
 	peerPositions *peerPositions
 	// fence mirrors that of the identity, so that a message takes no lock for it.
@@ -242,6 +243,7 @@ func (n *Node) ReadShard(start []byte, done func(*kv.ShardReader, error)) {
 
 // sendWithPing lets message carry a ping, if one is due.
 func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
+	message.IsSenderUnconfirmed = n.membership.isUnconfirmed.Load()
 	if message.Ping == nil {
 		message.CarriedPing = n.shared.Peers.TakeCarriedPing(to)
 	}
@@ -261,10 +263,11 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 	if !n.checkRetirement(from, messages) {
 		return
 	}
+	n.membership.detectPause()
 	n.shared.Peers.RecordMessage(from)
 	n.shared.Health.ObserveMessages(from, messages, n.shared.Runtime.Elapsed())
 	for _, message := range messages {
-		if !n.checkPeerEpoch(from, message) {
+		if !n.checkPeerEpoch(from, message) || !n.membership.permitMessage(from, message) {
 			continue
 		}
 		n.adoptMemberEpochs(message.MemberEpochs)
@@ -316,10 +319,12 @@ func (n *Node) NotifyPeerDown(node ids.NodeID) {
 func (n *Node) NotifyRequestsLost(node ids.NodeID) { n.gateway.NotifyPeerDown(node) }
 
 // ConfirmDisk lets the recovering replicas vote without hearing from every
-// other voter. It returns their number.
+// other voter, and ends the membership check. It returns the number of replicas that waited.
 func (n *Node) ConfirmDisk() (count int) {
+	n.membership.detectPause()
+	wasUnconfirmed := n.membership.isUnconfirmed.Swap(false)
 	for _, r := range n.replicas.list() {
-		if r.View().RecoveryReason != "" {
+		if wasUnconfirmed || r.View().RecoveryReason != "" {
 			r.ConfirmDisk()
 			count++
 		}

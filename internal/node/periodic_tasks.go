@@ -69,6 +69,7 @@ func (n *Node) scheduleTick(interval time.Duration) {
 
 // tickReplicas ticks all replicas together, so that their heartbeats share network frames.
 func (n *Node) tickReplicas(interval time.Duration) {
+	n.membership.sendDuePings()
 	n.shared.Peers.Tick(interval)
 	n.gateway.Tick()
 	isIdle := true

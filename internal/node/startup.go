@@ -151,6 +151,7 @@ func (n *Node) Start() (err error) {
 		return err
 	}
 	n.checkSoleVoters()
+	n.membership.start(n)
 	for _, options := range opened {
 		n.replicas.start(options)
 	}

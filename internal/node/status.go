@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
@@ -101,11 +103,12 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 
 // ListUnavailable returns the local replicas that cannot vote or lack space for a snapshot, each with the reason.
 func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
+	membershipReason := n.membership.describeWait()
 	for _, shard := range n.shared.Catalog.Shards() {
 		record := n.shared.Catalog.Get(shard)
 		route, reason := &pb.Route{Shard: record.Shard}, ""
 		if r := n.replicas.get(shard); r != nil {
-			route, reason = r.View().Route(), r.View().RecoveryReason
+			route, reason = r.View().Route(), cmp.Or(r.View().RecoveryReason, membershipReason)
 		} else if !isTombstone(record) && !record.IsFrozen() && !record.IsPending() {
 			reason = n.replicas.describeStoppedReplica(record)
 		}

@@ -13,7 +13,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestRecoverClusterFromItsLastNode(t *testing.T) {
@@ -56,14 +55,15 @@ func TestRecoverClusterFromItsLastNode(t *testing.T) {
 	cluster.requireSeats(seats)
 }
 
-func TestKnownBugRetiredMajorityServesWhileNoLiveNodeAnswers(t *testing.T) {
+func TestRetiredMajorityServesNothingWhileNoLiveNodeAnswers(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{})
 	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
 	cluster.mustRun("shard", "recover", "--all", "--accept-data-loss")
 	require.NoError(t, errors.Join(cluster.Kill(0), cluster.Restart(ctx, 1), cluster.Restart(ctx, 2)))
-	result := cluster.run("put", "seat", "sold")
-	knownbugs.ExpectFailure(t, "RECOVER-1", result.ExitCode == 0, "a put to the retired nodes: "+result.Stdout+result.Stderr)
+	require.NotZero(t, cluster.run("put", "seat", "sold").ExitCode, "the retired nodes acknowledged a put")
+	status := cluster.runOnNode(1, "node", "status", fmt.Sprint(cluster.NodeID(1)))
+	require.Contains(t, status.Stdout, "cannot tell whether 'shard recover' has retired it")
 }
 
 func TestRecoverDozensOfShardsAtOnce(t *testing.T) {

@@ -183,8 +183,9 @@ func TestExpiredRecordIsNotServedWhileClocksAreUnknown(t *testing.T) {
 		}
 		s.RunFor(time.Minute)
 		pings := s.Network.Drop(func(p *Packet) bool { return p.Message.Ping != nil })
-		for _, resume := range resumes {
+		for index, resume := range resumes {
 			resume()
+			s.Machines[index].confirmMembership()
 		}
 		var read *Operation
 		s.suspendTask(s.leader, "read.before", func() { read = s.sendOnce(s.leader, NewGet(seatKey)) })()

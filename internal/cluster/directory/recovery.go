@@ -53,6 +53,16 @@ func (s *Service) ReadLocalView(feedRevision uint64, done func(view *directorypb
 	})
 }
 
+// ListPresumedLiveNodes returns, in order, the known nodes that the registry marks neither as dead nor as removed.
+// It includes those with only an address, because the saved registry can lag.
+func (s *Service) ListPresumedLiveNodes() []ids.NodeID {
+	return slices.DeleteFunc(s.cache.addresses.listKnownIDs(), func(id ids.NodeID) bool {
+		entry := s.cache.addresses.getEntry(id)
+		_, isUnused := s.unusedTokens.Load(entry.GetJoinToken())
+		return isUnused || entry.GetIsDead() || s.IsNodeRemoved(id)
+	})
+}
+
 // RetireNodes removes nodes permanently, and allocates an ID for the replacement of each lost shard.
 func (s *Service) RetireNodes(request *directorypb.RetireNodes, done func(firstID ids.ShardID, err error)) {
 	call := &directorypb.Call{Request: &directorypb.Call_RetireNodes{RetireNodes: request}}

@@ -33,8 +33,8 @@ import (
 )
 
 const (
-	// minSilence is above the interval of pings and reports, and the timeout that suspects a node.
-	minSilence = 3 * time.Second
+	// MinSilence is above the interval of pings and reports, and the timeout that suspects a node.
+	MinSilence = 3 * time.Second
 	// Surveys repeat at surveyInterval while a replica starts or stops, for at most settleTimeout.
 	surveyInterval = 250 * time.Millisecond
 	settleTimeout  = 30 * time.Second
@@ -123,7 +123,7 @@ func (c *coordinator) preparePlan() (*plan, error) {
 		if survey = p.newSurveyRequest(); len(previous.LostShards) == 0 {
 			continue
 		}
-		obstacle, timeout := p.checkSilence(), minSilence+time.Second
+		obstacle, timeout := p.checkSilence(), MinSilence+time.Second
 		if obstacle == nil {
 			obstacle, timeout = p.checkSettled(previous), settleTimeout
 		}

@@ -129,7 +129,7 @@ func (p *plan) checkLostNodes(declaredIDs []uint64) error {
 func (p *plan) checkSilence() error {
 	for _, nodeID := range p.view.listLiveNodes() {
 		for _, lostID := range p.LostNodeIds {
-			if millis, isKnown := p.view.surveys[nodeID].SilenceMillis[lostID]; isKnown && millis < minSilence.Milliseconds() {
+			if millis, isKnown := p.view.surveys[nodeID].SilenceMillis[lostID]; isKnown && millis < MinSilence.Milliseconds() {
 				return newRefusal("node %d still hears node %d; power that off, or repair the network", nodeID, lostID)
 			}
 		}

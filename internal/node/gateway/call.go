@@ -7,6 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -168,5 +169,10 @@ func (c *call) findRoute() *pb.Route {
 	if c.isSystem {
 		return c.gateway.Routes.Get(ids.SystemShard)
 	}
-	return c.gateway.Routes.Lookup(c.request.FirstKey())
+	route := c.gateway.Routes.Lookup(c.request.FirstKey())
+	// The client knows that `shard recover` has replaced the shard, whose retired voters may still form a majority.
+	if known := c.request.Generation; known != nodeselect.UnknownGeneration && known/ids.RecoveryEpochStride > route.GetShard().GetGeneration()/ids.RecoveryEpochStride {
+		return nil
+	}
+	return route
 }

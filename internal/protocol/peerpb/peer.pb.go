@@ -228,6 +228,8 @@ type Message struct {
 	Capture         *CaptureMessage     `protobuf:"bytes,20,opt,name=capture,proto3" json:"capture,omitempty"`
 	// The sender refused a message, because a recovery of lost shards has retired the receiver.
 	IsReceiverRetired bool `protobuf:"varint,150,opt,name=is_receiver_retired,json=isReceiverRetired,proto3" json:"is_receiver_retired,omitempty"`
+	// With replica or a ping: the sender does not know yet whether it was retired while it did not run.
+	IsSenderUnconfirmed bool `protobuf:"varint,151,opt,name=is_sender_unconfirmed,json=isSenderUnconfirmed,proto3" json:"is_sender_unconfirmed,omitempty"`
 	// Request lane: never duplicated.
 	Forward      *Forward      `protobuf:"bytes,3,opt,name=forward,proto3" json:"forward,omitempty"`
 	ForwardReply *ForwardReply `protobuf:"bytes,4,opt,name=forward_reply,json=forwardReply,proto3" json:"forward_reply,omitempty"`
@@ -407,6 +409,13 @@ func (x *Message) GetCapture() *CaptureMessage {
 func (x *Message) GetIsReceiverRetired() bool {
 	if x != nil {
 		return x.IsReceiverRetired
+	}
+	return false
+}
+
+func (x *Message) GetIsSenderUnconfirmed() bool {
+	if x != nil {
+		return x.IsSenderUnconfirmed
 	}
 	return false
 }
@@ -3519,7 +3528,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\x8f\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xc4\n" +
 	"\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
@@ -3544,7 +3553,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x10descriptor_query\x18\x0e \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorQuery\x12N\n" +
 	"\x10descriptor_reply\x18\x0f \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorReply\x129\n" +
 	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x12/\n" +
-	"\x13is_receiver_retired\x18\x96\x01 \x01(\bR\x11isReceiverRetired\x122\n" +
+	"\x13is_receiver_retired\x18\x96\x01 \x01(\bR\x11isReceiverRetired\x123\n" +
+	"\x15is_sender_unconfirmed\x18\x97\x01 \x01(\bR\x13isSenderUnconfirmed\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\vwatch_query\x18F \x01(\v2\x1b.splitkv.peer.v1.WatchQueryR\n" +

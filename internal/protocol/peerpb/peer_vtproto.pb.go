@@ -47,6 +47,7 @@ func (m *Message) CloneVT() *Message {
 	r.DescriptorReply = m.DescriptorReply.CloneVT()
 	r.Capture = m.Capture.CloneVT()
 	r.IsReceiverRetired = m.IsReceiverRetired
+	r.IsSenderUnconfirmed = m.IsSenderUnconfirmed
 	r.Forward = m.Forward.CloneVT()
 	r.ForwardReply = m.ForwardReply.CloneVT()
 	r.WatchQuery = m.WatchQuery.CloneVT()
@@ -1174,6 +1175,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.IsReceiverRetired != that.IsReceiverRetired {
+		return false
+	}
+	if this.IsSenderUnconfirmed != that.IsSenderUnconfirmed {
 		return false
 	}
 	if this.HybridTimeMicros != that.HybridTimeMicros {
@@ -2757,6 +2761,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x81
+	}
+	if m.IsSenderUnconfirmed {
+		i--
+		if m.IsSenderUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IsReceiverRetired {
 		i--
@@ -6010,6 +6026,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.IsReceiverRetired {
 		n += 3
 	}
+	if m.IsSenderUnconfirmed {
+		n += 3
+	}
 	if m.HybridTimeMicros != 0 {
 		n += 10
 	}
@@ -7868,6 +7887,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReceiverRetired = bool(v != 0)
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSenderUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSenderUnconfirmed = bool(v != 0)
 		case 160:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)
@@ -15267,6 +15306,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReceiverRetired = bool(v != 0)
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSenderUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSenderUnconfirmed = bool(v != 0)
 		case 160:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HybridTimeMicros", wireType)

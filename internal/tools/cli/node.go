@@ -168,7 +168,10 @@ func newConfirmDiskCommand(options *globalOptions) *cobra.Command {
 After a reboot a node cannot tell its own disk from an older copy, so it asks
 the other voters what it may have forgotten. If one of them is permanently lost,
 the shard waits. Confirm the disk only if it was not restored from a copy:
-otherwise acknowledged writes can be lost.`,
+otherwise acknowledged writes can be lost.
+
+It also ends the wait of a cluster that has restarted without a third of its
+nodes. Never confirm a node that 'splitkv shard recover' has retired.`,
 		Args: cobra.MaximumNArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
 			if !accepted {

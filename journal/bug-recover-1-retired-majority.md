@@ -1,0 +1,46 @@
+# RECOVER-1: retired nodes formed their old majority
+
+**Symptom.** While they reached no live node, retired nodes served stale reads and acknowledged writes that were lost: two after a restart, all three voters after a reboot, and two that had been paused.
+
+**Cause.** Only the other nodes know of a retirement, and a node that returned asked none of them.
+
+**Fix.** A quorum with one live node was already safe. So only Raft messages between two *unconfirmed* nodes are dropped. A node is unconfirmed after each start, and after a pause as long as the silence
+that the command requires. A node that knows of its retirement answers none of its pings. It is confirmed by the answer of a confirmed node, or by those of over two thirds of the nodes that its registry does not mark as dead.
+
+Take the first retired node to be confirmed after they all stopped. No confirmed node has answered it, so over two thirds have, and each of those is retired. So none is confirmed if a third survives.
+
+A gateway also uses no route from an earlier recovery epoch than the request's generation. That protects a client which knows of the recovery even from nodes that never stopped.
+
+## Options
+
+Only the last was built.
+
+| Confirmed by | Why not |
+|---|---|
+| The shard's other voters, as after a reboot | Each restart beside a failed node would stop a shard, and a shard whose voters are all retired would still serve |
+| A majority of the nodes | It misses the commonest disasters: two nodes of three, and two zones of three |
+| All nodes | One machine of a thousand that fails to boot after a power loss would stop every shard |
+| A lease from the system shard | Every shard would stop with the system shard, whose own majority can be the retired one |
+| **One confirmed node, or over two thirds** | Chosen |
+
+## Cost
+
+A restart beside a running node waits for nothing, because that node's messages pass. A restart of the whole cluster takes one more round of pings. Only the lowest running ID pings all nodes; the others ping eight, and the members of their shards.
+
+One case lost availability: every process stops or pauses at once, and a third of the nodes that were not yet dead stay away. The rest then wait for one of them, or for `confirm-disk` on one node. After reboots, the shards of the absent nodes needed that before too.
+The set-ups of `TestOldDiskRecoversChildrenThatComeBySnapshot` and `TestRestartedLeaderKeepsVoterThatItsMajorityNeeds` had such a history, and `TestExpiredRecordIsNotServedWhileClocksAreUnknown` drops every ping after a pause of all nodes. Each now confirms nodes whose disks are current.
+
+## What no node can detect
+
+Let R be the retired nodes, and let no message pass between R and the others from some time on. The command changes only the others' state. So R has the same disks, clocks and messages as in the history in which
+the others fail at that time and nobody runs the command, and it must act alike in both. A client that reaches only R cannot tell either. In these two such histories R must serve:
+
+- R never stops, and holds a shard's majority. That is a minority's failure. A suspension that also stops the monotonic clock looks the same.
+- R restarts, and the others were dead before, or are under a third. That is a restart with a zone down, or a power loss after which some machines do not boot.
+
+Any threshold below all nodes leaves the second, and none removes the first. Hence the operator's rule: power the lost nodes off, and erase their disks before they run again.
+
+## Wrong guesses
+
+- The first version set the sender's flag only on messages with a disk epoch. A forwarded request has none, and can carry a ping's reply, so retired nodes confirmed each other once a client sent a request. All three variants of `TestRetiredNodesThatReachNoLiveNodeServeNothing` caught it.
+- The gateway's rule first refused every request without a route, whose generation is the highest number.
