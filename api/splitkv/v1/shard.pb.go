@@ -874,8 +874,10 @@ type ReplicaStatus struct {
 	SnapshotBytes uint64 `protobuf:"varint,4,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// An estimate, until snapshot_bytes is near it.
 	SnapshotTotalBytes uint64 `protobuf:"varint,5,opt,name=snapshot_total_bytes,json=snapshotTotalBytes,proto3" json:"snapshot_total_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader's connection to the replica's node has broken, or has completed no round trip for seconds.
+	Disconnected  bool `protobuf:"varint,130,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -941,6 +943,13 @@ func (x *ReplicaStatus) GetSnapshotTotalBytes() uint64 {
 		return x.SnapshotTotalBytes
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetDisconnected() bool {
+	if x != nil {
+		return x.Disconnected
+	}
+	return false
 }
 
 // ShardStatus is the leader's view of a shard.
@@ -1612,14 +1621,15 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"unmeasured\x18\r \x01(\bR\n" +
 	"unmeasured\x122\n" +
-	"\x15bulk_bytes_per_second\x18\x82\x01 \x01(\x01R\x12bulkBytesPerSecond\"\xbc\x01\n" +
+	"\x15bulk_bytes_per_second\x18\x82\x01 \x01(\x01R\x12bulkBytesPerSecond\"\xe1\x01\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vmatch_index\x18\x02 \x01(\x04R\n" +
 	"matchIndex\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12%\n" +
 	"\x0esnapshot_bytes\x18\x04 \x01(\x04R\rsnapshotBytes\x120\n" +
-	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\"\x90\x04\n" +
+	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\x12#\n" +
+	"\fdisconnected\x18\x82\x01 \x01(\bR\fdisconnected\"\x90\x04\n" +
 	"\vShardStatus\x12'\n" +
 	"\x05route\x18\x01 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12)\n" +
 	"\x04load\x18\x02 \x01(\v2\x15.splitkv.v1.ShardLoadR\x04load\x12#\n" +

@@ -252,6 +252,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Current = m.Current
 	r.SnapshotBytes = m.SnapshotBytes
 	r.SnapshotTotalBytes = m.SnapshotTotalBytes
+	r.Disconnected = m.Disconnected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -778,6 +779,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.SnapshotTotalBytes != that.SnapshotTotalBytes {
+		return false
+	}
+	if this.Disconnected != that.Disconnected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1663,6 +1667,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disconnected {
+		i--
+		if m.Disconnected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SnapshotTotalBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotTotalBytes))
 		i--
@@ -2396,6 +2412,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.SnapshotTotalBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotTotalBytes))
+	}
+	if m.Disconnected {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4263,6 +4282,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disconnected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7071,6 +7110,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disconnected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,6 +102,7 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 		placement.IsShardSaturated(old.Load) != placement.IsShardSaturated(current.Load) ||
 		old.Load.GetSaturated() != current.Load.GetSaturated() ||
 		old.HasLaggingVoter() != current.HasLaggingVoter() || len(current.SplitProgress) > 0 ||
+		!slices.EqualFunc(old.Replicas, current.Replicas, func(a, b *pb.ReplicaStatus) bool { return a.Disconnected == b.Disconnected }) ||
 		hasRateJumped(old.Load, current.Load)
 }
 

@@ -80,6 +80,7 @@ func (c *Controller) getNodeHistory(n *Node) nodeHistory { return c.nodes[ids.No
 
 // observeCluster updates the histories from cluster, and annotates cluster from the histories.
 func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
+	markDisconnectedNodes(cluster)
 	c.updateStalls(now, cluster)
 	c.estimateChildLoads(now, cluster)
 	for id, history := range c.shards { // The iterations are independent, so map order has no effect.
@@ -100,6 +101,31 @@ func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 	c.updateLag(now, cluster)
 	c.updateOverloads(now, cluster)
 	c.updateSplits(now, cluster)
+}
+
+// markDisconnectedNodes makes a node Suspect if all other leaders of its busy shards, on two nodes or more, have lost
+// their connections to it. A killed process resets them at once, whereas its reports count as missing only after seconds.
+func markDisconnectedNodes(cluster *Cluster) {
+	firstReporters, isConfirmed, isConnected := map[uint64]ids.NodeID{}, map[uint64]bool{}, map[uint64]bool{}
+	for index := range cluster.Shards {
+		s := &cluster.Shards[index]
+		if s.Leader == 0 || signals.GetLeaderCost(s.Load) < minCost {
+			continue
+		}
+		for _, replica := range s.Progress {
+			if id := replica.NodeId; replica.Disconnected {
+				firstReporters[id] = cmp.Or(firstReporters[id], s.Leader)
+				isConfirmed[id] = isConfirmed[id] || firstReporters[id] != s.Leader
+			} else if ids.NodeID(id) != s.Leader {
+				isConnected[id] = true
+			}
+		}
+	}
+	for index := range cluster.Nodes {
+		if n := &cluster.Nodes[index]; n.Health == Live && isConfirmed[n.Id] && !isConnected[n.Id] {
+			n.Health = Suspect
+		}
+	}
 }
 
 // updateStalls sets isStalled of each shard.

@@ -453,3 +453,23 @@ func TestReplacementOfASilentVoterLeadsAlthoughItsSnapshotKeptItBusy(t *testing.
 	m.Nodes[move.To-1].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
 	require.Contains(t, m.decide(), Action{Kind: TransferLeader, Shard: move.Shard, From: m.findShard(move.Shard).Leader, To: move.To, Reason: ReasonCPU})
 }
+
+func TestDisconnectedVoterIsReplacedBeforeItsReportsAreMissed(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaderCount, disconnectedLeaderCount ids.NodeID
+		expectsReplacement                   bool
+	}{
+		"both leaders": {2, 2, true}, "one of two leaders": {2, 1, false}, "the only leader": {1, 1, false},
+	} {
+		m := newModel(9)
+		for index := range ids.NodeID(8) {
+			leader := 1 + index%test.leaderCount
+			m.addShard(25_000, leader, 3-leader, 3)
+			m.Shards[index].Progress = []*pb.ReplicaStatus{{NodeId: 3, Disconnected: leader <= test.disconnectedLeaderCount}}
+		}
+		actions := m.decide()
+		usesNode := slices.ContainsFunc(actions, func(action Action) bool { return action.To == 3 || action.Source == 3 })
+		require.False(t, test.expectsReplacement && usesNode, name)
+		require.Equal(t, test.expectsReplacement, actions[0].From == 3, name)
+	}
+}

@@ -245,6 +245,7 @@ func (f *followers) listStatuses() []*pb.ReplicaStatus {
 		isLive := r.shared.Peers.IsLive(member.NodeID())
 		status := &pb.ReplicaStatus{
 			NodeId: member.NodeId, MatchIndex: uint64(f.getProgress(id).Match), Current: isLive && f.isCurrent(id) && !f.hasStorageBacklog(id),
+			Disconnected: !isLive,
 		}
 		if id == r.id {
 			status.Current = true
