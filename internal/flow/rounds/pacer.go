@@ -11,8 +11,8 @@ import (
 const (
 	// An interval is zero, or minInterval times a power of two, so nodes with different ones still share starts.
 	minInterval, maxInterval = 2 * time.Millisecond, 16 * time.Millisecond
-	// From busyRatePerCore requests a second on, a node without rounds would use most of its CPU.
-	busyRatePerCore = 2000
+	// From busyRatePerCore requests a second on, a node without rounds would use most of its CPU. It stays busy down to lightRatePerCore.
+	busyRatePerCore, lightRatePerCore = 2750, 2400
 	// A round of under minRoundRequests saves too little for its delay. One of maxRoundRequests needs to grow no further.
 	minRoundRequests, maxRoundRequests = 6, 768
 
@@ -27,6 +27,10 @@ const (
 	trialPeriod, trialFactor, trialRequestCount = 4, 4, 24
 	// Pacing ends if its first window has under minRateShare of the rate before, less noiseDeviations standard deviations.
 	minRateShare, noiseDeviations = 0.9, 3
+	// A check divides the interval by checkDivisor for checkDuration, and ends pacing if the rate then rises as much.
+	// It follows each fall of the rate by checkRateFactor, and begins each checkPeriod-th window.
+	checkDivisor, checkDuration  = 4, 4 * maxInterval
+	checkRateFactor, checkPeriod = 1.25, 16
 )
 
 // Pacer chooses when a node reads its clients' requests. It is safe for concurrent use.
@@ -36,7 +40,7 @@ const (
 //
 // Callers that wait for a response before their next request would lose throughput to any
 // interval. Their requests arrive in one part of a long round, and the node is then not paced.
-// One trial can miss that, so pacing also ends if the rate falls as it begins.
+// One trial can miss that, so pacing also ends if the rate falls as it begins, or rises while rounds are shorter.
 type Pacer struct {
 	coreCount int
 
@@ -49,6 +53,10 @@ type Pacer struct {
 	trialStart  time.Time
 	// wasUnsteady is the result of the previous window's probes. One such window can be a client's pause.
 	wasUnsteady bool
+	isBusy      bool
+	// checkedRate is the highest rate since just before the last check or trial. checkStart is zero unless a check is running.
+	checkedRate float64
+	checkStart  time.Time
 
 	windowStart               time.Time
 	requestCount, sampleCount int
@@ -90,10 +98,12 @@ func (p *Pacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
 	interval, wall := p.interval, time.Duration(now.UnixNano())
 	if p.isTrial {
 		interval = p.getTrialInterval()
+	} else if !p.checkStart.IsZero() {
+		interval /= checkDivisor
 	}
 	// Add keeps the monotonic reading, so a step of the wall clock cannot lengthen the wait.
 	start = now.Add(interval - wall%interval)
-	if wall%interval < interval/probeDivisor && (p.isTrial || isProbed(uint64(wall/interval))) {
+	if wall%interval < interval/probeDivisor && (p.isTrial || p.checkStart.IsZero() && isProbed(uint64(wall/interval))) {
 		probeTime = start.Add(-interval / probeDivisor)
 	}
 	return start, probeTime
@@ -115,19 +125,29 @@ func (p *Pacer) updateInterval(now time.Time) {
 	if p.hasRateFallen(now) {
 		p.interval = 0
 	}
+	if !p.checkStart.IsZero() && now.Sub(p.checkStart) >= checkDuration {
+		if p.hasRateRisen(now) {
+			p.interval = 0
+		}
+		p.checkStart = time.Time{}
+	}
 	if age < windowDuration {
 		return
 	}
 	rate := float64(p.requestCount) / age.Seconds()
+	p.isBusy = rate >= float64(busyRatePerCore*p.coreCount) || p.isBusy && rate >= float64(lightRatePerCore*p.coreCount)
 	target, isUnsteady := p.chooseInterval(rate), p.isUnsteady()
 	p.unpacedRate = 0
 	switch {
 	case isUnsteady && p.wasUnsteady:
 		p.interval = 0
 	case p.interval > 0:
-		p.interval = target
+		if p.interval = target; rate*checkRateFactor < p.checkedRate || wall/windowDuration%checkPeriod == 0 {
+			p.checkedRate, p.checkStart = rate, now
+		}
+		p.checkedRate = max(p.checkedRate, rate)
 	case target > 0 && wall/windowDuration%trialPeriod == 0: // All nodes try together, because their callers are the same.
-		p.interval, p.isTrial, p.trialStart, p.unpacedRate = target, true, now, rate
+		p.interval, p.isTrial, p.trialStart, p.unpacedRate, p.checkedRate = target, true, now, rate, rate
 		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.getTrialInterval()*(probeDivisor-1)/probeDivisor)
 	}
 	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
@@ -144,6 +164,12 @@ func (p *Pacer) hasRateFallen(now time.Time) bool {
 	return float64(p.requestCount) < minRateShare*expectedCount-noiseDeviations*math.Sqrt(expectedCount)
 }
 
+// hasRateRisen compares the requests since checkStart with Poisson arrivals at checkedRate.
+func (p *Pacer) hasRateRisen(now time.Time) bool {
+	expectedCount := p.checkedRate * now.Sub(p.checkStart).Seconds()
+	return float64(p.requestCount) > expectedCount/minRateShare+noiseDeviations*math.Sqrt(expectedCount)
+}
+
 // isUnsteady reports whether the window's probes found under half, or over twice, the late bytes of steady arrivals.
 func (p *Pacer) isUnsteady() bool {
 	totalBytes := p.earlyBytes + p.lateBytes
@@ -151,7 +177,8 @@ func (p *Pacer) isUnsteady() bool {
 }
 
 // chooseInterval returns the interval for rate requests a second, if that rate does not depend on it.
-// It grows with each busy shard, which keeps the rate of entries constant.
+// On a busy node it grows with each busy shard, which keeps the rate of entries constant.
+// Any other has cores to spare, and takes the shortest that gathers minRoundRequests.
 func (p *Pacer) chooseInterval(rate float64) time.Duration {
 	shardCount := 0
 	for _, count := range p.shardSamples {
@@ -159,16 +186,14 @@ func (p *Pacer) chooseInterval(rate float64) time.Duration {
 			shardCount++
 		}
 	}
-	target := time.Duration(shardCount) * minInterval
-	if rate >= float64(busyRatePerCore*p.coreCount) {
-		target *= 2
-	}
-	// The longest interval raises the p99, unless shards would otherwise queue for cores.
-	if shardCount < 2*p.coreCount {
-		target = min(target, maxInterval/2)
+	limit := min(2*time.Duration(shardCount)*minInterval, maxInterval)
+	if !p.isBusy {
+		limit /= 2
+	} else if shardCount < 2*p.coreCount { // The longest interval raises the p99, unless shards would otherwise queue for cores.
+		limit = min(limit, maxInterval/2)
 	}
 	interval := minInterval
-	for interval < min(target, maxInterval) && 2*rate*interval.Seconds() <= maxRoundRequests {
+	for interval < limit && (rate*interval.Seconds() < minRoundRequests || p.isBusy && 2*rate*interval.Seconds() <= maxRoundRequests) {
 		interval *= 2
 	}
 	if rate*interval.Seconds() < minRoundRequests {

@@ -20,6 +20,8 @@ type loadModel struct {
 	servedCount int
 	// missesTrialProbes models a loop that wakes too late for them.
 	missesTrialProbes bool
+	// missesProbes models callers that return through other nodes, which spreads their arrivals.
+	missesProbes bool
 }
 
 func newLoadModel(coreCount, shardCount int) *loadModel {
@@ -37,7 +39,7 @@ func (m *loadModel) runLoad(duration time.Duration, countArrivals func(readCount
 		if m.now.Before(start) {
 			continue
 		}
-		if isMissed := m.missesTrialProbes && m.isTrial; !probeTime.IsZero() && !isMissed {
+		if isMissed := m.missesProbes || m.missesTrialProbes && m.isTrial; !probeTime.IsZero() && !isMissed {
 			m.RecordProbe(earlyCount, unreadCount-earlyCount)
 		}
 		m.CountRequests(unreadCount, func(index int) ids.ShardID { return ids.ShardID((m.servedCount + index) % m.shardCount) })
@@ -81,7 +83,8 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 		{8, 1, 60_000, 4 * time.Millisecond},
 		{8, 16, 400_000, minInterval},
 		{4, 5, 1000, 8 * time.Millisecond},
-		{4, 5, 10_000, 8 * time.Millisecond},
+		{4, 5, 11_500, 8 * time.Millisecond},
+		{1, 4, 2200, 4 * time.Millisecond},
 		{1, 3, 3000, maxInterval},
 	} {
 		m := newLoadModel(test.coreCount, test.shardCount)
@@ -107,6 +110,15 @@ func TestBlockingCallersThatPassTrialKeepMostOfTheirThroughput(t *testing.T) {
 		m := newLoadModel(1, 8)
 		m.missesTrialProbes = true
 		require.Greater(t, m.runClosedLoop(200, latency), 0.9, "latency %v", latency)
+	}
+}
+
+func TestBlockingCallersEndPacingOfEarlierLoad(t *testing.T) {
+	for earlierRate, minShare := range map[float64]float64{20_000: 0.9, 3000: 0.85} {
+		m := newLoadModel(1, 8)
+		m.runOpenLoop(earlierRate, 2*time.Second)
+		m.missesProbes = true
+		require.Greater(t, m.runClosedLoop(200, 3*time.Millisecond), minShare, "after %v requests a second", earlierRate)
 	}
 }
 
