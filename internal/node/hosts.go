@@ -22,7 +22,9 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage, members
 	h.sendWithEpoch(to, &peerpb.Message{Replica: message, MemberEpochs: h.listMemberEpochs(members)})
 }
 
-func (h replicaHost) GetQueuedBytes(to ids.NodeID) int { return h.options.Network.GetQueuedBytes(to) }
+func (h replicaHost) GetQueuedBytes(to ids.NodeID) int {
+	return h.options.Network.GetQueuedBytes(to) + h.fragmentSender.GetQueuedBytes(to)
+}
 
 func (h replicaHost) SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange) {
 	h.sendWithEpoch(to, &peerpb.Message{DescriptorQuery: query})

@@ -32,6 +32,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/protocol/fragments"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -141,6 +142,9 @@ type Node struct {
 	captures      captureService
 	archiver      *archiver.Archiver
 	rebuilds      rebuildSet
+
+	fragmentSender   *fragments.Sender
+	fragmentReceiver fragments.Receiver
 }
 
 // Open locks the data directory, creating it if needed, and reads the log.
@@ -278,6 +282,10 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 		switch {
 		case message.Replica != nil:
 			n.replicas.deliver(from, message.Replica)
+		case message.Fragment != nil:
+			n.receiveFragment(from, message.Fragment)
+		case message.FragmentReply != nil:
+			n.fragmentSender.ReceiveReply(from, message.FragmentReply)
 		case message.Forward != nil:
 			n.gateway.ReceiveForward(from, message.Forward)
 		case message.ForwardReply != nil:

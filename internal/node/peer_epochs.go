@@ -100,7 +100,7 @@ func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
 func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
 	if message.DiskEpoch = n.diskCheck.announcedEpoch.Load(); message.DiskEpoch != 0 {
 		n.setPositions(to, message)
-		n.sendWithPing(to, message)
+		n.fragmentSender.Send(to, message)
 	}
 }
 

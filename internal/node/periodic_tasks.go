@@ -72,6 +72,8 @@ func (n *Node) tickReplicas(interval time.Duration) {
 	n.membership.sendDuePings()
 	n.shared.Peers.Tick(interval)
 	n.gateway.Tick()
+	n.fragmentSender.Tick()
+	n.fragmentReceiver.RemoveExpired(n.shared.Runtime.Elapsed())
 	isIdle := true
 	for _, r := range n.replicas.list() {
 		isIdle = isIdle && !r.NeedsTicks()

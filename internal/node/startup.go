@@ -18,6 +18,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/fragments"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/leadership"
@@ -92,6 +93,7 @@ func (n *Node) Start() (err error) {
 	shared.NodeID = ids.NodeID(identity.NodeId)
 	n.diskVersion.Store(uint32(identity.DecodeDiskVersion()))
 	n.replicas = newReplicaSet(n)
+	n.fragmentSender = &fragments.Sender{Runtime: options.Runtime, Transmit: n.sendWithPing, MayDelay: n.mayDelayAppends}
 	shared.LifeCycle = n.replicas
 	shared.Engine.SetDamagedLinkHook(n.replicas.verifyLinks)
 	shared.Health = leadership.NewMonitor(shared.NodeID)

@@ -58,13 +58,18 @@ func TestQueueOfLargePutsDeposesLeaderThatWasCappedEarlier(t *testing.T) {
 	}, withLargeFiles)
 }
 
-func TestKnownBugLargePutOnSlowLinksDeposesLeader(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withLargeFiles})
-	s.capBandwidth(10, s.Machines...)
-	term := s.getTerm()
-	s.sendLargePut(func(*pb.Response) {})
-	s.RunFor(7 * time.Second)
-	knownbugs.ExpectFailure(t, "LOAD-25", s.getTerm() != term, fmt.Sprint("the term rose by ", s.getTerm()-term))
+func TestLargePutOnSlowLinksKeepsLeader(t *testing.T) {
+	runScenarios(t, map[string]int{"6 Mbit": 6, "10 Mbit": 10, "20 Mbit": 20}, func(s *scenario, megabitsPerSecond int) {
+		s.capBandwidth(megabitsPerSecond, s.Machines...)
+		s.startSmallPuts()
+		s.RunFor(time.Second)
+		term := s.getTerm()
+		var outcome pb.Outcome
+		s.sendLargePut(func(response *pb.Response) { outcome = response.Outcome })
+		s.RunFor(7 * time.Second)
+		s.Equal(term, s.getTerm())
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, outcome)
+	}, withLargeFiles)
 }
 
 // The pause is that of the workload's small writes. It exceeds the limit with only some seeds.

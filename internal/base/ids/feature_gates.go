@@ -42,6 +42,9 @@ const (
 	// FeatureFollowerReads allows a follower to ask its leader for a read index.
 	FeatureFollowerReads = Feature(ClusterVersion3)
 
+	// FeatureFragments allows a large append to travel in fragments.
+	FeatureFragments = Feature(ClusterVersion3)
+
 	// FeatureSortedImport allows loads with a durable high-water key.
 	FeatureSortedImport = Feature(ClusterVersion3)
 

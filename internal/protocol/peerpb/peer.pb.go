@@ -130,7 +130,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // In the order of an attempt.
@@ -190,7 +190,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -226,6 +226,8 @@ type Message struct {
 	DescriptorQuery *DescriptorExchange `protobuf:"bytes,14,opt,name=descriptor_query,json=descriptorQuery,proto3" json:"descriptor_query,omitempty"`
 	DescriptorReply *DescriptorExchange `protobuf:"bytes,15,opt,name=descriptor_reply,json=descriptorReply,proto3" json:"descriptor_reply,omitempty"`
 	Capture         *CaptureMessage     `protobuf:"bytes,20,opt,name=capture,proto3" json:"capture,omitempty"`
+	Fragment        *Fragment           `protobuf:"bytes,140,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	FragmentReply   *FragmentReply      `protobuf:"bytes,141,opt,name=fragment_reply,json=fragmentReply,proto3" json:"fragment_reply,omitempty"`
 	// The sender refused a message, because a recovery of lost shards has retired the receiver.
 	IsReceiverRetired bool `protobuf:"varint,150,opt,name=is_receiver_retired,json=isReceiverRetired,proto3" json:"is_receiver_retired,omitempty"`
 	// With replica or a ping: the sender does not know yet whether it was retired while it did not run.
@@ -406,6 +408,20 @@ func (x *Message) GetCapture() *CaptureMessage {
 	return nil
 }
 
+func (x *Message) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Message) GetFragmentReply() *FragmentReply {
+	if x != nil {
+		return x.FragmentReply
+	}
+	return nil
+}
+
 func (x *Message) GetIsReceiverRetired() bool {
 	if x != nil {
 		return x.IsReceiverRetired
@@ -462,6 +478,129 @@ func (x *Message) GetDirectory() []byte {
 	return nil
 }
 
+// Fragment is a part of an encoded Message with a large append.
+type Fragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	TotalBytes    uint32                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fragment) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *Fragment) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Fragment) GetTotalBytes() uint32 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *Fragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// FragmentReply answers each Fragment that completes no message.
+type FragmentReply struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// An earlier fragment is missing, so the message cannot be completed.
+	HasGap        bool `protobuf:"varint,2,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentReply) Reset() {
+	*x = FragmentReply{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentReply) ProtoMessage() {}
+
+func (x *FragmentReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentReply.ProtoReflect.Descriptor instead.
+func (*FragmentReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FragmentReply) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *FragmentReply) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
+
 type MemberEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -472,7 +611,7 @@ type MemberEpoch struct {
 
 func (x *MemberEpoch) Reset() {
 	*x = MemberEpoch{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +623,7 @@ func (x *MemberEpoch) String() string {
 func (*MemberEpoch) ProtoMessage() {}
 
 func (x *MemberEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +636,7 @@ func (x *MemberEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberEpoch.ProtoReflect.Descriptor instead.
 func (*MemberEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberEpoch) GetNodeId() uint64 {
@@ -525,7 +664,7 @@ type MessageBatch struct {
 
 func (x *MessageBatch) Reset() {
 	*x = MessageBatch{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +676,7 @@ func (x *MessageBatch) String() string {
 func (*MessageBatch) ProtoMessage() {}
 
 func (x *MessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +689,7 @@ func (x *MessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBatch.ProtoReflect.Descriptor instead.
 func (*MessageBatch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MessageBatch) GetMessages() []*Message {
@@ -595,7 +734,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +746,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +759,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaMessage) GetShardId() uint64 {
@@ -758,7 +897,7 @@ type SweepReport struct {
 
 func (x *SweepReport) Reset() {
 	*x = SweepReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +909,7 @@ func (x *SweepReport) String() string {
 func (*SweepReport) ProtoMessage() {}
 
 func (x *SweepReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +922,7 @@ func (x *SweepReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepReport.ProtoReflect.Descriptor instead.
 func (*SweepReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SweepReport) GetNextStoreKey() []byte {
@@ -828,7 +967,7 @@ type EntryChecksum struct {
 
 func (x *EntryChecksum) Reset() {
 	*x = EntryChecksum{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +979,7 @@ func (x *EntryChecksum) String() string {
 func (*EntryChecksum) ProtoMessage() {}
 
 func (x *EntryChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +992,7 @@ func (x *EntryChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryChecksum.ProtoReflect.Descriptor instead.
 func (*EntryChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryChecksum) GetTerm() uint64 {
@@ -897,7 +1036,7 @@ type WatchRenewal struct {
 
 func (x *WatchRenewal) Reset() {
 	*x = WatchRenewal{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1048,7 @@ func (x *WatchRenewal) String() string {
 func (*WatchRenewal) ProtoMessage() {}
 
 func (x *WatchRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1061,7 @@ func (x *WatchRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRenewal.ProtoReflect.Descriptor instead.
 func (*WatchRenewal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRenewal) GetAddsRange() bool {
@@ -956,7 +1095,7 @@ type ReadIndexQuery struct {
 
 func (x *ReadIndexQuery) Reset() {
 	*x = ReadIndexQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1107,7 @@ func (x *ReadIndexQuery) String() string {
 func (*ReadIndexQuery) ProtoMessage() {}
 
 func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1120,7 @@ func (x *ReadIndexQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexQuery.ProtoReflect.Descriptor instead.
 func (*ReadIndexQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadIndexQuery) GetId() uint64 {
@@ -1005,7 +1144,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1156,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1169,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadIndexReply) GetId() uint64 {
@@ -1072,7 +1211,7 @@ type CommitHint struct {
 
 func (x *CommitHint) Reset() {
 	*x = CommitHint{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1223,7 @@ func (x *CommitHint) String() string {
 func (*CommitHint) ProtoMessage() {}
 
 func (x *CommitHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1236,7 @@ func (x *CommitHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHint.ProtoReflect.Descriptor instead.
 func (*CommitHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitHint) GetTerm() uint64 {
@@ -1145,7 +1284,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1296,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1309,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1298,7 +1437,7 @@ type MemberHold struct {
 
 func (x *MemberHold) Reset() {
 	*x = MemberHold{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1449,7 @@ func (x *MemberHold) String() string {
 func (*MemberHold) ProtoMessage() {}
 
 func (x *MemberHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1462,7 @@ func (x *MemberHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberHold.ProtoReflect.Descriptor instead.
 func (*MemberHold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberHold) GetReplicaId() uint64 {
@@ -1359,7 +1498,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1510,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1523,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1427,7 +1566,7 @@ type SplitReport struct {
 
 func (x *SplitReport) Reset() {
 	*x = SplitReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1578,7 @@ func (x *SplitReport) String() string {
 func (*SplitReport) ProtoMessage() {}
 
 func (x *SplitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1591,7 @@ func (x *SplitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReport.ProtoReflect.Descriptor instead.
 func (*SplitReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitReport) GetSplitId() uint64 {
@@ -1487,7 +1626,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1638,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1651,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -1549,7 +1688,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1700,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1713,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1646,7 +1785,7 @@ type DescriptorExchange struct {
 
 func (x *DescriptorExchange) Reset() {
 	*x = DescriptorExchange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1797,7 @@ func (x *DescriptorExchange) String() string {
 func (*DescriptorExchange) ProtoMessage() {}
 
 func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1810,7 @@ func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
 func (*DescriptorExchange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DescriptorExchange) GetShardId() uint64 {
@@ -1706,7 +1845,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1857,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1870,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Wake) GetResignedTerm() uint64 {
@@ -1751,7 +1890,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1902,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1915,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -1823,7 +1962,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1974,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1987,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1980,7 +2119,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2131,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2144,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -2070,7 +2209,7 @@ type LinkSample struct {
 
 func (x *LinkSample) Reset() {
 	*x = LinkSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2221,7 @@ func (x *LinkSample) String() string {
 func (*LinkSample) ProtoMessage() {}
 
 func (x *LinkSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2234,7 @@ func (x *LinkSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
 func (*LinkSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkSample) GetNodeId() uint64 {
@@ -2179,7 +2318,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2330,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2343,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -2309,7 +2448,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2460,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2473,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -2399,7 +2538,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2550,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2563,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -2462,7 +2601,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2613,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2626,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -2636,7 +2775,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2787,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2800,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -2686,7 +2825,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2837,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2850,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2777,7 +2916,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2928,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2941,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -2869,7 +3008,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3020,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3033,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -3008,7 +3147,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3159,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3172,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -3129,7 +3268,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3280,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3293,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -3202,7 +3341,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3353,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3366,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -3256,7 +3395,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3407,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3420,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -3315,7 +3454,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3466,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3479,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -3373,7 +3512,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3524,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3537,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -3475,7 +3614,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3626,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3639,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3528,8 +3667,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xc4\n" +
-	"\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xc4\v\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -3552,7 +3690,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +
 	"\x10descriptor_query\x18\x0e \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorQuery\x12N\n" +
 	"\x10descriptor_reply\x18\x0f \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorReply\x129\n" +
-	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x12/\n" +
+	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x126\n" +
+	"\bfragment\x18\x8c\x01 \x01(\v2\x19.splitkv.peer.v1.FragmentR\bfragment\x12F\n" +
+	"\x0efragment_reply\x18\x8d\x01 \x01(\v2\x1e.splitkv.peer.v1.FragmentReplyR\rfragmentReply\x12/\n" +
 	"\x13is_receiver_retired\x18\x96\x01 \x01(\bR\x11isReceiverRetired\x123\n" +
 	"\x15is_sender_unconfirmed\x18\x97\x01 \x01(\bR\x13isSenderUnconfirmed\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
@@ -3562,7 +3702,18 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vwatch_reply\x18G \x01(\v2\x1b.splitkv.peer.v1.WatchReplyR\n" +
 	"watchReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +
-	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"E\n" +
+	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"x\n" +
+	"\bFragment\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
+	"transferId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x1f\n" +
+	"\vtotal_bytes\x18\x03 \x01(\rR\n" +
+	"totalBytes\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"I\n" +
+	"\rFragmentReply\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
+	"transferId\x12\x17\n" +
+	"\ahas_gap\x18\x02 \x01(\bR\x06hasGap\"E\n" +
 	"\vMemberEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -3873,124 +4024,128 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(SnapshotPace)(0),             // 0: splitkv.peer.v1.SnapshotPace
 	(Absence_Reason)(0),           // 1: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 2: splitkv.peer.v1.CaptureMessage.Step
 	(*Message)(nil),               // 3: splitkv.peer.v1.Message
-	(*MemberEpoch)(nil),           // 4: splitkv.peer.v1.MemberEpoch
-	(*MessageBatch)(nil),          // 5: splitkv.peer.v1.MessageBatch
-	(*ReplicaMessage)(nil),        // 6: splitkv.peer.v1.ReplicaMessage
-	(*SweepReport)(nil),           // 7: splitkv.peer.v1.SweepReport
-	(*EntryChecksum)(nil),         // 8: splitkv.peer.v1.EntryChecksum
-	(*WatchRenewal)(nil),          // 9: splitkv.peer.v1.WatchRenewal
-	(*ReadIndexQuery)(nil),        // 10: splitkv.peer.v1.ReadIndexQuery
-	(*ReadIndexReply)(nil),        // 11: splitkv.peer.v1.ReadIndexReply
-	(*CommitHint)(nil),            // 12: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 13: splitkv.peer.v1.Raft
-	(*MemberHold)(nil),            // 14: splitkv.peer.v1.MemberHold
-	(*Entry)(nil),                 // 15: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 16: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 17: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 18: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 19: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 20: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 21: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 22: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 23: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 24: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 25: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 26: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 27: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 28: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 29: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 30: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 31: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 32: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 33: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 34: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 35: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 36: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 37: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 38: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 39: splitkv.peer.v1.TxnCommit
-	(*WatchQuery)(nil),            // 40: splitkv.peer.v1.WatchQuery
-	(*WatchReply)(nil),            // 41: splitkv.peer.v1.WatchReply
-	(*v1.SplitProgress)(nil),      // 42: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 43: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 44: splitkv.v1.Request
-	(*v1.Response)(nil),           // 45: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 46: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 47: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 48: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 49: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 50: splitkv.v1.GetNodeResponse
+	(*Fragment)(nil),              // 4: splitkv.peer.v1.Fragment
+	(*FragmentReply)(nil),         // 5: splitkv.peer.v1.FragmentReply
+	(*MemberEpoch)(nil),           // 6: splitkv.peer.v1.MemberEpoch
+	(*MessageBatch)(nil),          // 7: splitkv.peer.v1.MessageBatch
+	(*ReplicaMessage)(nil),        // 8: splitkv.peer.v1.ReplicaMessage
+	(*SweepReport)(nil),           // 9: splitkv.peer.v1.SweepReport
+	(*EntryChecksum)(nil),         // 10: splitkv.peer.v1.EntryChecksum
+	(*WatchRenewal)(nil),          // 11: splitkv.peer.v1.WatchRenewal
+	(*ReadIndexQuery)(nil),        // 12: splitkv.peer.v1.ReadIndexQuery
+	(*ReadIndexReply)(nil),        // 13: splitkv.peer.v1.ReadIndexReply
+	(*CommitHint)(nil),            // 14: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 15: splitkv.peer.v1.Raft
+	(*MemberHold)(nil),            // 16: splitkv.peer.v1.MemberHold
+	(*Entry)(nil),                 // 17: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 18: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 19: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 20: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 21: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 22: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 23: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 24: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 25: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 26: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 27: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 28: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 29: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 30: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 31: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 32: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 33: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 34: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 35: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 36: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 37: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 38: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 39: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 40: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 41: splitkv.peer.v1.TxnCommit
+	(*WatchQuery)(nil),            // 42: splitkv.peer.v1.WatchQuery
+	(*WatchReply)(nil),            // 43: splitkv.peer.v1.WatchReply
+	(*v1.SplitProgress)(nil),      // 44: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 45: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 46: splitkv.v1.Request
+	(*v1.Response)(nil),           // 47: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 48: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 49: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 50: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 51: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 52: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	4,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
-	22, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
-	6,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	22, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	19, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	19, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	38, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	25, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	26, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	40, // 9: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
-	41, // 10: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
-	32, // 11: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	3,  // 12: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	13, // 13: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	16, // 14: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	17, // 15: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	18, // 16: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	21, // 17: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	34, // 18: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	20, // 19: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	12, // 20: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	10, // 21: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
-	11, // 22: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
-	9,  // 23: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
-	8,  // 24: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	7,  // 25: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
-	15, // 26: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	14, // 27: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	42, // 28: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	43, // 29: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	43, // 30: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	43, // 31: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	1,  // 32: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	23, // 33: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	24, // 34: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	44, // 35: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	28, // 36: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	27, // 37: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	45, // 38: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	31, // 39: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	27, // 40: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	29, // 41: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	46, // 42: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	30, // 43: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	47, // 44: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	48, // 45: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	49, // 46: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	50, // 47: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	33, // 48: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	36, // 49: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	36, // 50: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	37, // 51: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	0,  // 52: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
-	43, // 53: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	35, // 54: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	2,  // 55: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	48, // 56: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	39, // 57: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	6,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
+	24, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	8,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
+	24, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	21, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	21, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	40, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	4,  // 7: splitkv.peer.v1.Message.fragment:type_name -> splitkv.peer.v1.Fragment
+	5,  // 8: splitkv.peer.v1.Message.fragment_reply:type_name -> splitkv.peer.v1.FragmentReply
+	27, // 9: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	28, // 10: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	42, // 11: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
+	43, // 12: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
+	34, // 13: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	3,  // 14: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	15, // 15: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	18, // 16: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	19, // 17: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	20, // 18: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	23, // 19: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	36, // 20: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	22, // 21: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	14, // 22: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	12, // 23: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	13, // 24: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	11, // 25: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
+	10, // 26: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	9,  // 27: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
+	17, // 28: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	16, // 29: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	44, // 30: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	45, // 31: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	45, // 32: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	45, // 33: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	1,  // 34: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	25, // 35: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	26, // 36: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	46, // 37: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	30, // 38: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	29, // 39: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	47, // 40: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	33, // 41: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	29, // 42: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	31, // 43: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	48, // 44: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	32, // 45: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	49, // 46: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	50, // 47: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	51, // 48: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	52, // 49: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	35, // 50: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	38, // 51: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	38, // 52: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	39, // 53: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	0,  // 54: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
+	45, // 55: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	37, // 56: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	2,  // 57: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	50, // 58: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	41, // 59: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3999,7 +4154,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		return
 	}
 	file_internal_protocol_peerpb_watch_proto_init()
-	file_internal_protocol_peerpb_peer_proto_msgTypes[25].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[27].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -4015,7 +4170,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
