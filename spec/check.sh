@@ -71,3 +71,10 @@ expect_violation NO_STORED_RESULT exactly_once
 expect_violation SPLIT_DROPS_DECISIONS 'whole_reads|whole_backups'
 expect_violation SPLIT_DROPS_INTENTS whole_reads
 expect_violation NO_SWEEPER all_reclaimed
+
+verify_model hold.pml
+expect_violation NO_CONFIRMATION no_early_expiry
+
+verify_model hold.pml ONE_ROUND_TRIP=1
+expect_violation LEADER_LOGS_AT_ONCE no_early_expiry
+expect_violation ANSWER_BEFORE_LEADER_SYNC no_lost_hold
