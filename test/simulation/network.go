@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/fragments"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -80,6 +81,8 @@ type link struct {
 	lastArrival time.Duration
 	inbox       []*Packet // arrived, and not yet read by the receiver
 	reader      *incarnation
+	// sentFragments assembles appends for the checkers, before any loss.
+	sentFragments fragments.Receiver
 }
 
 func (n *Network) getLink(from, to *Machine) *link {
@@ -142,6 +145,12 @@ func (n *Network) send(from *incarnation, to ids.NodeID, message *peerpb.Message
 	packet.Message = n.decodePacket(packet)
 	c.monitor.observeMessage(from, packet.Message.Replica)
 	n.durability.checkPacket(packet)
+	if message.Fragment != nil {
+		if whole, _ := n.getLink(packet.From, target).sentFragments.AddFragment(packet.fromID, message.Fragment, 0); whole != nil {
+			c.monitor.observeMessage(from, whole.Replica)
+			n.durability.checkPacket(&Packet{From: packet.From, To: target, Message: whole, fromID: packet.fromID, toID: to})
+		}
+	}
 
 	for _, filter := range n.filters {
 		if filter.match(packet) {

@@ -22,10 +22,10 @@ import (
 )
 
 const (
-	// An append is large if its entries have minLargeBytes.
+	// An append is large if its entries have minLargeBytes. As many more behind it are a stream.
 	minLargeBytes = 128 << 10
-	// maxQueuedBytes holds two of the largest values. More is a stream.
-	maxQueuedBytes = 2<<20 + minLargeBytes
+	// maxQueuedBytes holds an entry with the largest value.
+	maxQueuedBytes = 2 << 20
 	// A stream ends once it has had no large append for streamTimeout.
 	streamTimeout = time.Second
 	// A link that acknowledges no fragment for acknowledgementTimeout has lost one, or cannot carry heartbeats either.
@@ -49,7 +49,7 @@ type Sender struct {
 // link is the state for a peer that has recently been sent a large append.
 type link struct {
 	peer ids.NodeID
-	// queue holds large appends, and the later appends of their shards. Unless it is empty, transfer carries the first.
+	// queue is empty, or holds the append of transfer, and then the later ones of its shard.
 	queue       []queuedAppend
 	queuedBytes int
 	transfer    *transfer
@@ -62,10 +62,6 @@ type queuedAppend struct {
 	shard      ids.ShardID
 	entryBytes int
 	arrival    time.Duration
-}
-
-func containsShard(queue []queuedAppend, shard ids.ShardID) bool {
-	return slices.ContainsFunc(queue, func(queued queuedAppend) bool { return queued.shard == shard })
 }
 
 // Send transmits message, now or later. The appends of each shard stay in order, and other messages may overtake them.
@@ -83,7 +79,7 @@ func (s *Sender) enqueueAppend(to ids.NodeID, message *peerpb.Message) (isQueued
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	l := s.links[to]
-	if next.entryBytes < minLargeBytes && (l == nil || !containsShard(l.queue, next.shard)) {
+	if next.entryBytes < minLargeBytes && (l == nil || l.transfer == nil || l.queue[0].shard != next.shard) {
 		return false
 	}
 	if l == nil {
@@ -94,7 +90,7 @@ func (s *Sender) enqueueAppend(to ids.NodeID, message *peerpb.Message) (isQueued
 		return false
 	}
 	l.queue, l.queuedBytes = append(l.queue, next), l.queuedBytes+next.entryBytes
-	if l.queuedBytes > maxQueuedBytes || !s.MayDelay(next.shard) {
+	if l.queuedBytes >= min(l.queue[0].entryBytes+minLargeBytes, maxQueuedBytes) || !s.MayDelay(next.shard) {
 		s.startStream(l)
 	} else if l.transfer == nil {
 		s.startTransfer(l)
@@ -119,28 +115,10 @@ func (s *Sender) fillWindow(l *link) {
 	for l.transfer.canSend() {
 		s.Transmit(l.peer, l.transfer.takeFragment(fragmentBytes, s.Runtime.Elapsed()))
 	}
-	switch {
-	case l.transfer.countUnsentBytes() > 0:
-	case l.transfer.isCongested:
-		s.startNextTransfer(l)
-	default:
-		s.startStream(l)
-	}
-}
-
-// startNextTransfer follows the last fragment of the first append.
-func (s *Sender) startNextTransfer(l *link) {
-	rest := l.queue[1:]
-	l.queue, l.queuedBytes, l.transfer = nil, 0, nil
-	for _, queued := range rest {
-		if queued.entryBytes >= minLargeBytes || containsShard(l.queue, queued.shard) {
-			l.queue, l.queuedBytes = append(l.queue, queued), l.queuedBytes+queued.entryBytes
-		} else {
-			s.Transmit(l.peer, queued.message)
+	if finished := l.transfer; finished.countUnsentBytes() == 0 {
+		if s.startStream(l); finished.isCongested {
+			l.streamEnd = 0 // The next large append needs fragments too.
 		}
-	}
-	if len(l.queue) > 0 {
-		s.startTransfer(l)
 	}
 }
 
@@ -182,8 +160,7 @@ func (s *Sender) Tick() {
 		case l.transfer == nil && now >= l.streamEnd:
 			delete(s.links, peer)
 		case l.transfer == nil:
-		case now-l.transfer.progressTime >= acknowledgementTimeout, now-l.queue[0].arrival >= maxQueueDuration,
-			slices.ContainsFunc(l.queue, func(queued queuedAppend) bool { return !s.MayDelay(queued.shard) }):
+		case now-l.transfer.progressTime >= acknowledgementTimeout, now-l.queue[0].arrival >= maxQueueDuration, !s.MayDelay(l.queue[0].shard):
 			s.startStream(l)
 		}
 	}
