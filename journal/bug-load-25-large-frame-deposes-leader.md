@@ -1,6 +1,6 @@
 # LOAD-25: one large put deposed its node's leaders
 
-**Open.** The fix below, 542a416, was undone because it broke the 2 s pause. With only the leader capped at 6 Mbit/s, one put of 1 MB paused another shard's writes at its cutover for 2.4 to 2.8 s, and for up to 4 s under a leader of 729ebc2, against 0.6 to 0.9 s without it. The model tester `flushes` found that with `capped-leader-large-put-at-cutover.sh`. A next attempt must tell a leader that alone is slow from links that all are. `TestKnownBugLargePutOnSlowLinksDeposesLeader` shows the bug. The rest of this file describes 542a416.
+**Fixed for an isolated put, by [fragments](#the-third-attempt-fragments).** The first fix, 542a416, was undone because it broke the 2 s pause. With only the leader capped at 6 Mbit/s, one put of 1 MB paused another shard's writes at its cutover for 2.4 to 2.8 s, and for up to 4 s under a leader of 729ebc2, against 0.6 to 0.9 s without it. The model tester `flushes` found that with `capped-leader-large-put-at-cutover.sh`. A next attempt must tell a leader that alone is slow from links that all are. The next sections describe 542a416.
 
 **Found by** the model tester `links`: `links/large-put-deposes-leader.sh`.
 
@@ -56,3 +56,18 @@ No timeout keeps both the leader and the pause: every write of the node's shards
 The simulation did not show that case in 24 runs: two seeds, a leader capped at 3, 5 or 8 Mbit/s, with and without queued pings, and five puts of 200 or 300 KB to the splitting shard, 0.5 s apart from the cutover on. The longest write took 666 ms. Those runs had no node of 729ebc2, and their links drop nothing.
 
 `TestKnownBugLargePutsOnCappedLeaderPauseCutover` shows such a pause with eight puts of 300 KB, 0.3 s apart, on a leader capped at 8 Mbit/s. A small write took 2.8 to 3.5 s with 4 of 16 seeds, at most 0.9 s with the others, and at most 56 ms with puts of 300 bytes. Whether the real runs had the same cause is not known.
+
+## The third attempt: fragments
+
+`protocol/fragments` sends an isolated append of 128 KiB or more in acknowledged fragments, with a window that follows the queueing delay. Heartbeats and other shards' entries pass between them, and no timeout changes. A stream of large appends, and those of a shard around its cutover, go whole as before. So a leader without bandwidth is still replaced, and a hot shard is not held to a window that saturated cores would close.
+
+Three processes with six shards, each behind `tbf` with a queue of 100 ms, small puts on all shards, and three puts of 1 MB at each rate. One run of each build, at the same time:
+
+| | Before: new terms; the put's seconds | With fragments |
+|---|---|---|
+| 20 Mbit/s | 0, 15, 7; 1.1, 2.7, 1.2 | 0, 0, 0; 1.3, 1.3, 1.3 |
+| 10 Mbit/s | 26, 18, 9; 8.2, 3.6, 6.4 | 0, 0, 0; 2.6, 1.7, 2.5 |
+
+**What failed.** With fragments of 16 KiB and 25 ms of queueing, the term still rose in 7 of 8 simulations at 6 and 10 Mbit/s; with 4 KiB and 10 ms, in none of 4. The build in the table queued up to 2 MiB, with which `TestReliefOfMildOverloadFailsNoWrite` refused 34 writes. Now 128 KiB behind the first append make a stream.
+
+**Cost.** The shard's own writes wait for the put, where an election could free them if only the leader's link is slow. On a fast link, an isolated put of 1 MB takes six more round trips. Overlapping puts, and those at a cutover, are as before.

@@ -107,7 +107,20 @@ Three nodes, 12 shards, tmpfs, and one Go client for all builds. Each figure is 
 
 4,000 callers are still paced, and lose less than the runs vary.
 
-**Open: PACE-1**, the last row. A node that is already paced needs two windows to notice blocking callers, and in three of six runs one node had not after 2 s. Without any pacing, that row is 151, 141 and 130. Rounds of at most 384 requests instead of 768 gave 94, 122 and 137. That was not kept, because it shortens the rounds of a surge's leader, and no surge was measured with it. A short unpaced period every few seconds, whose rate is compared in the same way, was not tried.
+**PACE-1** was the last row. A node that is already paced needs two windows to notice blocking callers, and in three of six runs one node had not after 2 s. Without any pacing, that row is 151, 141 and 130. Rounds of at most 384 requests instead of 768 gave 94, 122 and 137. That was not kept, because it shortens the rounds of a surge's leader, and no surge was measured with it.
+
+### Light load and rechecks
+
+Three one-core nodes with 12 shards at 500 writes/s, on tmpfs, with fixed intervals and one run each:
+
+| Interval, ms | 0 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| CPU, us | 305 | 275 | 221 | 146 | 104 |
+| p50 / p99, ms | 3.0 / 16 | 3.4 / 10 | 5.7 / 12 | 8.5 / 15 | 13.5 / 23 |
+
+Without rounds, a core is 60% busy at those 2,200 requests/s, and 85% at 4,000. So below 2,750, a node now takes the shortest interval that gathers six requests. In two alternating pairs, the median fell from 14.9 and 11.8 ms to 5.0 and 4.6, and the p99 from 27 and 21 to 16 and 12. **The CPU rose from 134 and 71 us to 216 and 150.** A node that leads few shards also costs its followers more; no surge was run with this rule.
+
+A paced node now also quarters its interval for 64 ms, every 4 s and whenever its rate falls by a fifth, and stops pacing if the rate then rises. At 1,000 writes/s on 11 shards that costs nothing visible: 70, 85, 80 us before, and 77, 77, 72 after, although one run had a median of 29 ms instead of 15 to 17. Its gain is shown only in the package's model. 512 callers from the start made 53, 44, 122 thousand writes/s before and 38, 62, 112 after, which is the machine's noise.
 
 ## Transactions
 
@@ -132,6 +145,25 @@ The first rule overlapped them until pings were known to queue, so a sudden dela
 
 `TestLeaderIsPacedByWhatMajorityApplies` failed with 8 of 32 seeds before rounds. When a slow follower caught up for a moment, its limit was lifted, and the leader logged its whole queue. Raising the limit gradually for 5 s only moved the burst (15 of 32). With a ramp that restarts at each stall, none of 32 fails.
 
-## Open: LOAD-25
+## Where the rest goes
 
-Rounds do not interleave a large entry with heartbeats. Fragments alone would not either, because the kernel's buffer takes them all: they need a window that follows the link's delay. Such a window would also close on a fast link between saturated nodes, and the shard's own writes would wait for the entry where an election now frees them. Nothing was built. See [the earlier attempts](bug-load-25-large-frame-deposes-leader.md).
+`perf` with the kernel, in us a write, one run each. **All three targets are missed, and no change below is built.**
+
+| | Six nodes of 1 core, 21 shards at 1,000/s | Three of 4 cores, 16 at 2,000/s | At 200/s |
+|---|---|---|---|
+| Clients' sockets and decoding | 13.6 | 11.4 | 68 |
+| Peers' sockets and dispatch | 11.7 | 13.7 | 148 |
+| The log | 8.1 | 6.6 | 87 |
+| Raft | 8.6 | 13.3 | 88 |
+| Dispatch, fetch, evaluation, apply | 13.0 | 17.0 | 76 |
+| Go's scheduler; its monitor thread | 2.7; 1.9 | 11.9; 2.0 | 140; 31 |
+| First touch of heap pages | 11.9 | 0.9 | 5 |
+| All, with the rest; target | 79; 43 | 84; 35 | 692; 200 |
+
+The monitor thread is down to 2 to 4%. On several cores, the cost is that a round spreads over threads. Nodes of **one** core take 43 us for about the second column's rate on 11 shards, and 229 for the third's, at the same 8 ms; at 16 ms, 32 and 150. On two cores at 200/s and 16 ms, `GOMAXPROCS=1` alone gave 190 us instead of 344. So the next step is one worker for a round's tasks, with more only behind a backlog or a blocked task. It would gain little on one core, where pings are half of the peers' frames.
+
+## One round trip for a hold
+
+`spec/hold.pml` lets a follower refuse an entry whose time is stale by its own clock. **Counterexample:** a resumed leader logs a stale entry, both followers refuse it, and the leader wins the next term with its longer log and commits it. The hold then expires early.
+
+The model holds if the leader logs the entry only after a follower has, and answers after its own sync. That trades the second round trip for a second serial sync. It was not built: it covers three voters only, an append that the network delays needs today's pings as a fallback, and it leaves out pipelined entries.

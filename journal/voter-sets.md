@@ -45,6 +45,9 @@ One set saves twice that, but a hot shard's three nodes then hold every voter of
 any leader off them without a copy. With two, it can for about half. With one, a dead node's leaders also fall on only two nodes.
 **That is an argument, not a measurement:** the surge was not run with the three options side by side.
 
+On six one-core nodes with 21 shards and a disk, two alternating pairs on a busy machine showed no gain: 112 and 82 us with two sets,
+and 103 and 91 with one. So two stay.
+
 ## How targets are chosen
 
 There is no table of sets to store or to repair. A link that k shards use costs each of them 1/k. Among the nodes that are as
