@@ -68,6 +68,6 @@ Three processes with six shards, each behind `tbf` with a queue of 100 ms, small
 | 20 Mbit/s | 0, 15, 7; 1.1, 2.7, 1.2 | 0, 0, 0; 1.3, 1.3, 1.3 |
 | 10 Mbit/s | 26, 18, 9; 8.2, 3.6, 6.4 | 0, 0, 0; 2.6, 1.7, 2.5 |
 
-**What failed.** With fragments of 16 KiB and 25 ms of queueing, the term still rose in 7 of 8 simulations at 6 and 10 Mbit/s; with 4 KiB and 10 ms, in none of 4. The build in the table queued up to 2 MiB, with which `TestReliefOfMildOverloadFailsNoWrite` refused 34 writes. Now 128 KiB behind the first append make a stream.
+**What failed.** With fragments of 16 KiB and 25 ms of queueing, the term still rose in 7 of 8 simulations at 6 and 10 Mbit/s; with 4 KiB and 10 ms, in 1 of 12, at 6 Mbit/s. The build in the table queued up to 2 MiB, with which `TestReliefOfMildOverloadFailsNoWrite` refused 34 writes. Now 128 KiB behind the first append make a stream.
 
 **Cost.** The shard's own writes wait for the put, where an election could free them if only the leader's link is slow. On a fast link, an isolated put of 1 MB takes six more round trips. Overlapping puts, and those at a cutover, are as before.
