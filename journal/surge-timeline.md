@@ -31,6 +31,14 @@ With the leader killed at 1 s, its successor was elected 0.2 s later in one run,
 With all three, three surges of 45 s on an otherwise idle machine failed no request. Their worst seconds were 3,047, 1,458 and 1,253 ms, and 528, 295 and 236 ms on the other shards.
 No run without the changes alternated with them.
 
+`SenderQueue.Push` puts first only the requests that are older than its head, so at a cutover others can wait twice. A merge by arrival, together with the two changes
+that were not kept, alternated with 7cb2515 on that machine, in surges of 4 s. The medians lie within the spread of the runs without them.
+
+| Worst second, ms | The sale | Other shards |
+|---|---|---|
+| 7cb2515 | 799, 1,417, 946 | 210, 295, 226 |
+| With the three changes | 1,032, 934, 893 | 199, 184, 210 |
+
 **Wrong guess:** that the children share many tables of the state row. Only 16 tables were under 64 KB.
 
 `TestSurgeOnBusyClusterFailsNoRequest` with its first load and floor passed three runs of three, but with worst seconds of 4.3, 3.3 and 1.3 s. Gateways refuse after 3 s, so that is no margin.
