@@ -96,13 +96,32 @@ Nodes, driver and watchers again shared three cores of a busy machine, with `--w
 
 `WatchMany` alone gained less than expected: the driver's CPU fell from 61 to 47 us a request, and the servers' from 88 to 82. The watchers share the writers' process, whose p99 send delay rose from 1.4 to 11-16 ms, so part of the write latency is the driver's.
 
+### Watchers in a process of their own
+
+`bench onsale --freeze-automation --connections 16 --shard-size 16MiB --duration 10s --watchers 10000`, in /dev/shm on 18 cores of a busy machine, with CPU profiles on. No run had a violation. Figures in parentheses are without watchers. The layouts differ, so the rows do not compare directly.
+
+| Delivery | Nodes x cores; watchers' cores; `--moves` | Write p99 (ms) | Lag p99 (ms) | Servers' us a write |
+|---|---|---|---|---|
+| As above | 4 x 3; 3; 3 | 26, 23 (11, 10) | 182, 141 | 108, 110 (53, 48) |
+| Prototype 1 | 4 x 2; 5; 3 | 96, 48 (20) | 73, 54 | 63, 65 (36) |
+| Prototype 2 | 3 x 3; 5; 0 | 12.5, 19.7 (11.5) | 41, 52 | 61, 65 (46) |
+
+So the write p99 doubles even without watchers in the writers' process. The nodes' cost is that of visits to watchers, probably cache misses: prototype 1 still spent 1.7 us on each of 350,000 responses a second, and the watchers' process 9 us, a quarter of it in the checker.
+
+- Prototype 1: subscriptions at one index share it, events are encoded once, a client's watches share a node, and a busy feed hedges after 10 ms.
+- Prototype 2: watchers of equal requests also share one encoded response, which is appended to their calls without a visit to them.
+
+Neither is merged: they lack tests of their own, further seeds and alternating runs.
+
+`go run . --watchers 1000 --etcd-rate 2000 --splitkv-rate 2000 --repeats 1 --duration 3s --preload-bytes 4000000 --connections 16` in `bench/peers`, once on shared cores in /dev/shm, gave etcd a lag of 0.09 ms at p50 and 0.9 ms at p99, and splitkv 3.3 and 6.3 ms, which matches its interval between polls.
+
 ### Expiries under overload
 
-`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --watchers 1024 --mix mass-expiry --rate 20000 --disk-throttle 3MiB --duration 12s --request-timeout 2s` shows WATCH-2: expiries 3.6 and 3.8 s late at p99, with puts 19 and 116 ms behind their acknowledgements. The guess was that one fetch of due keys at a time loses against the writes. Eight at a time gave 2.9 and 3.5 s, and were not kept. Writes paused for 1.4 to 2.7 s in these runs, so the queue before the disk must shrink first. An overload of two cores gave 0.85 s.
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --watchers 1024 --mix mass-expiry --rate 20000 --disk-throttle 3MiB --duration 12s --request-timeout 2s` shows WATCH-2: expiries 3.6 and 3.8 s late at p99, with puts 19 and 116 ms behind their acknowledgements. The guess was that one fetch of due keys at a time loses against the writes. Eight at a time gave 2.9 and 3.5 s, and were not kept. Nor was evaluating due keys ahead of all fetched writes, which gave 2.9 and 3.1 s against 3.2 and 3.3 s. Writes paused for 1.4 to 2.7 s in these runs, so the queue before the disk must shrink first. An overload of two cores gave 0.85 s.
 
 ## Remaining
 
-1. With 10,000 watchers, the targets of a p99 lag of 25 ms and 10% more write latency are missed. Run the watchers in a process of their own. The lag with moves is probably the 100 ms before a poll of a removed replica is hedged. Compare with etcd.
+1. With 10,000 watchers, the targets of a p99 lag of 25 ms and 10% more write latency are missed. The lag with moves is probably the 100 ms before a poll of a removed replica is hedged. Compare with etcd at the full load.
 2. A node decodes each entry once, but encodes each watcher's response by itself, and visits every subscription for each reply.
 3. An idle watched shard never quiesces. Its marks could come from a round of reads in place of an entry.
 4. A shard serves one start at a time for each node. A new leader scans all its watched rows before their expiries are timely.
