@@ -9,3 +9,5 @@ Finchline's whole load needs 24 nodes of four cores, and one machine holds only 
 3. Whether the loss of a node and then of its zone fails requests while all 128 shards are busy.
 
 The smallest cluster that answers these is the fleet itself, with 16 drivers, small background shards and runs of two minutes. `bench/fleet/loopback.sh` has rehearsed the scripts.
+
+The run has not been made yet, so all three questions are open.
