@@ -44,3 +44,13 @@ Any threshold below all nodes leaves the second, and none removes the first. Hen
 
 - The first version set the sender's flag only on messages with a disk epoch. A forwarded request has none, and can carry a ping's reply, so retired nodes confirmed each other once a client sent a request. All three variants of `TestRetiredNodesThatReachNoLiveNodeServeNothing` caught it.
 - The gateway's rule first refused every request without a route, whose generation is the highest number.
+
+## What a second model found
+
+On real processes at 7b3dfdd4, restarted retired nodes served no put, get or scan in three scenarios. But:
+
+- A resumed sole voter served at once, with every other node down. No loss was shown, because `shard recover` refused to retire the paused process.
+- RECOVER-3: with one of three nodes just down, a restart or a pause of 4 s of both others stops the cluster. It was still stopped 44 s later. `confirm-disk` works, and is needed again after each such restart.
+- The scripts of LOSS-2, 5 and 8 fail in set-up, so they no longer check their bugs. Each kills every node and restarts at most two thirds.
+
+The rule thus makes an ordinary double fault need an operator, to guard against a broken procedure. That trade needs another look.

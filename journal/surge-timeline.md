@@ -48,3 +48,12 @@ that were not kept, alternated with 7cb2515 on that machine, in surges of 4 s. T
 - Merge a bulk load's small tables. The cut and a snapshot both pay for each file.
 - Trace the children's first 0.3 s.
 - After the kill, some requests ended at about 9.5 s, even when the mean latency had fallen to 0.3 s. The client's own queue is the suspect.
+
+## 9d9bc6a against 5be4dd3
+
+Three alternating runs of the whole script on a machine that ran nothing else. No request failed, and every run missed a limit. Its processors waited 16 to 215 s for the host's in a run.
+
+| Commit | Sale's worst second, ms | Other shards', ms | us a write before the surge |
+|---|---|---|---|
+| 5be4dd3 | 1,671, 905, 1,286 | 389, 385, 373 | 93, 89, 94 |
+| 9d9bc6a | 1,540, 1,147, 1,688 | 307, 424, 465 | 91, 99, 93 |
