@@ -152,6 +152,10 @@ func (n *Node) checkDisk() error {
 	if len(records.Shards()) > 0 {
 		n.options.Logger.Warn("the machine restarted or the disk is an old copy; replicas will consult their peers before they vote")
 	}
+	// This precedes the new epoch in the log, after which a later process finds the disk current.
+	records.Update(nil, func(batch *catalog.Batch) {
+		batch.EditIdentity(func(identity *statepb.Identity) { identity.IsUnconfirmedSinceReboot = true })
+	})
 	n.beginEpochLocked(max(c.epoch, diskEpoch(records.Identity().HighestDiskEpoch), diskEpoch(epoch)))
 	next := uint64(c.epoch)
 	n.shared.Log.Append(func() { c.announcedEpoch.Store(next) })

@@ -10,6 +10,10 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/recovery"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 const (
@@ -18,6 +22,8 @@ const (
 	minPingedNodes = 8
 	// delegationTimeout is how long a node leaves the other pings to a node with a lower ID that has answered.
 	delegationTimeout = 2 * time.Second
+	// noticeTimeout is how long a node that has not rebooted waits for a notice of its retirement.
+	noticeTimeout = 2 * time.Second
 	// membershipReportDelay keeps the check of an ordinary start out of the replicas' status.
 	membershipReportDelay = time.Second
 	// maxNamedNodes bounds the list of silent nodes in a replica's status.
@@ -29,6 +35,9 @@ const (
 // A node may have been retired while it was stopped or paused, so it is then unconfirmed, and two unconfirmed
 // nodes exchange no Raft message. A node that knows of the retirement answers no ping. So a node is confirmed by
 // the answer of one confirmed node, or by those of over two thirds of the nodes that its registry does not mark as dead.
+//
+// Operators power nodes off before they retire them. So only a node that has rebooted waits without limit.
+// Any other is confirmed after noticeTimeout, and a restart or pause needs no more than each shard's majority.
 //
 // See journal/bug-recover-1-retired-majority.md.
 type membershipCheck struct {
@@ -52,9 +61,25 @@ type membershipCheck struct {
 func (c *membershipCheck) start(n *Node) {
 	c.node = n
 	c.lastRunTime.Store(int64(n.shared.Runtime.Elapsed()))
-	if !n.isNewDirectory {
+	if n.isNewDirectory {
+		c.confirm()
+	} else {
 		c.beginCheck()
 	}
+}
+
+// confirm reports whether the node was unconfirmed.
+func (c *membershipCheck) confirm() bool {
+	if c.hasRebooted() {
+		c.node.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+			batch.EditIdentity(func(identity *statepb.Identity) { identity.IsUnconfirmedSinceReboot = false })
+		})
+	}
+	return c.isUnconfirmed.Swap(false)
+}
+
+func (c *membershipCheck) hasRebooted() bool {
+	return c.node.shared.Catalog.Identity().IsUnconfirmedSinceReboot
 }
 
 func (c *membershipCheck) beginCheck() {
@@ -62,7 +87,11 @@ func (c *membershipCheck) beginCheck() {
 	defer c.mu.Unlock()
 	c.answeredIDs = map[ids.NodeID]bool{c.node.shared.NodeID: true}
 	c.startTime, c.pingedCount = c.node.shared.Runtime.Elapsed(), minPingedNodes
-	c.isUnconfirmed.Store(len(c.listAwaitedNodesLocked()) > 0)
+	if len(c.listAwaitedNodesLocked()) == 0 {
+		c.confirm()
+	} else {
+		c.isUnconfirmed.Store(true)
+	}
 }
 
 // detectPause must precede the handling of messages.
@@ -117,8 +146,19 @@ func (c *membershipCheck) addAnswer(from ids.NodeID, reply *peerpb.Ping, isSende
 	isFirstAnswer := !c.answeredIDs[from]
 	c.answeredIDs[from] = true
 	if !isSenderUnconfirmed || isFirstAnswer && len(c.listAwaitedNodesLocked()) == 0 {
-		c.isUnconfirmed.Store(false)
+		c.confirm()
 	}
+}
+
+// getServingReplica returns the local replica of shard, or nil. It withholds an unconfirmed node's sole voter, which needs no message to serve.
+func (n *Node) getServingReplica(shard ids.ShardID) *replica.Replica {
+	r := n.replicas.get(shard)
+	if r != nil && recovery.IsSoleVoter(r.View().Shard, r.ID()) {
+		if n.membership.detectPause(); n.membership.isUnconfirmed.Load() {
+			return nil
+		}
+	}
+	return r
 }
 
 // sendDuePings runs at each tick. It leaves it to the lowest running ID to ping all nodes, because each of those pings opens a connection.
@@ -129,8 +169,8 @@ func (c *membershipCheck) sendDuePings() {
 	}
 	c.nextPingTime = now + membershipCheckInterval
 	c.mu.Lock()
-	if len(c.listAwaitedNodesLocked()) == 0 { // The registry has changed.
-		c.isUnconfirmed.Store(false)
+	if len(c.listAwaitedNodesLocked()) == 0 || !c.hasRebooted() && now >= c.startTime+noticeTimeout {
+		c.confirm()
 	}
 	if now < c.delegationEnd {
 		c.pingedCount = minPingedNodes
@@ -150,7 +190,7 @@ func (c *membershipCheck) sendDuePings() {
 func (c *membershipCheck) describeWait() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.isUnconfirmed.Load() || c.node.shared.Runtime.Elapsed() < c.startTime+membershipReportDelay {
+	if !c.isUnconfirmed.Load() || !c.hasRebooted() || c.node.shared.Runtime.Elapsed() < c.startTime+membershipReportDelay {
 		return ""
 	}
 	silent := c.listAwaitedNodesLocked()

@@ -330,7 +330,7 @@ func (n *Node) NotifyRequestsLost(node ids.NodeID) { n.gateway.NotifyPeerDown(no
 // other voter, and ends the membership check. It returns the number of replicas that waited.
 func (n *Node) ConfirmDisk() (count int) {
 	n.membership.detectPause()
-	wasUnconfirmed := n.membership.isUnconfirmed.Swap(false)
+	wasUnconfirmed := n.membership.confirm()
 	for _, r := range n.replicas.list() {
 		if wasUnconfirmed || r.View().RecoveryReason != "" {
 			r.ConfirmDisk()

@@ -112,7 +112,7 @@ func (n *Node) Start() (err error) {
 	})
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
-		GetReplica: n.replicas.get, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
+		GetReplica: n.getServingReplica, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
 		FanIn:  fanin.NewMeter(options.FanInConfig, shared.NodeID, func() []*pb.Node { return n.directory.ListRegisteredNodes() }),
 		IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown, CheckFeature: n.checkFeature,
 		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections,

@@ -60,10 +60,11 @@ func TestRetiredMajorityServesNothingWhileNoLiveNodeAnswers(t *testing.T) {
 	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{})
 	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
 	cluster.mustRun("shard", "recover", "--all", "--accept-data-loss")
+	require.NoError(t, errors.Join(cluster.RemoveRollbackDetector(1), cluster.RemoveRollbackDetector(2))) // As after a power-off.
 	require.NoError(t, errors.Join(cluster.Kill(0), cluster.Restart(ctx, 1), cluster.Restart(ctx, 2)))
 	require.NotZero(t, cluster.run("put", "seat", "sold").ExitCode, "the retired nodes acknowledged a put")
 	status := cluster.runOnNode(1, "node", "status", fmt.Sprint(cluster.NodeID(1)))
-	require.Contains(t, status.Stdout, "cannot tell whether 'shard recover' has retired it")
+	require.Contains(t, status.Stdout, "nodes ["+fmt.Sprint(cluster.NodeID(0))+"] have not answered")
 }
 
 func TestRecoverDozensOfShardsAtOnce(t *testing.T) {

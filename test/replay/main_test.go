@@ -155,6 +155,8 @@ func (r *run) recordAndCheck(injectFault func()) {
 	verified := map[uint64]bool{}
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) { r.verifyReplicas(t, verified) }, harness.Timeout, time.Second)
 	r.logEvent("verified shards", len(verified))
+	// A fault can lose the reply to a request whose split then runs for the rest of the test.
+	assert.True(r.t, r.eventCounts["split"] > 0 || len(verified) > 1, "no split was acknowledged, and none has cut over")
 }
 
 func (r *run) checkHistories(final *clusterState) {
@@ -181,7 +183,7 @@ func (r *run) checkHistories(final *clusterState) {
 	for _, backup := range r.backups {
 		assert.NoError(r.t, checkBackup(logs, backup))
 	}
-	for _, event := range []string{string(applied), string(conflict), "read", "split"} {
+	for _, event := range []string{string(applied), string(conflict), "read"} {
 		assert.Positive(r.t, r.eventCounts[event], "count of %q", event)
 	}
 }

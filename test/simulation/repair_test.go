@@ -290,7 +290,6 @@ func TestRestartedLeaderKeepsVoterThatItsMajorityNeeds(t *testing.T) {
 	for _, m := range survivors {
 		m.Kill()
 		m.Start()
-		m.confirmMembership()
 	}
 	c.RunFor(time.Second)
 	move := &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: uint64(survivors[0].ID)}}

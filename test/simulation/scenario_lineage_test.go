@@ -185,7 +185,6 @@ func TestOldDiskRecoversChildrenThatComeBySnapshot(t *testing.T) {
 		s.other.RestoreDisk(oldDisk)
 		s.other.Start()
 		s.follower.Start()
-		s.follower.confirmMembership()
 		s.RunFor(10 * time.Second)
 		s.Contains(s.findUnavailableReason(s.other, split.LeftId), "may be out of date")
 	}, withShortRetireTimeout)

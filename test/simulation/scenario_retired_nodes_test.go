@@ -38,34 +38,83 @@ func (s *scenario) requireNoService(retired []*Machine, generation uint64) {
 	}
 }
 
-func TestRetiredNodesThatReachNoLiveNodeServeNothing(t *testing.T) {
-	runScenarios(t, nameVariants("restarted", "resumed", "all voters rebooted"), func(s *scenario, variant string) {
+// requireNoEarlyAnswer sends m a read and a write, and requires that neither is served within 1.5 s.
+func (s *scenario) requireNoEarlyAnswer(m *Machine) {
+	isEarly := true
+	for _, request := range []*pb.Request{NewPut("z#key", "lost"), NewGet("z#key")} {
+		m.Send(request, func(response *pb.Response) {
+			s.False(isEarly && response.GetOutcome() == pb.Outcome_OUTCOME_APPLIED, "%s served {%v}", m.Name, request)
+		})
+	}
+	s.RunFor(1500 * time.Millisecond)
+	isEarly = false
+}
+
+func TestRebootedRetiredNodesThatReachNoLiveNodeServeNothing(t *testing.T) {
+	runScenarios(t, nameVariants("majority", "all voters", "all voters, restarted again"), func(s *scenario, variant string) {
 		retired, request, shard := []*Machine{s.leader, s.other}, newRecoveryOfAll(), s.parentID
-		if request.AllowEmpty = variant == "all voters rebooted"; request.AllowEmpty {
+		if request.AllowEmpty = variant != "majority"; request.AllowEmpty {
 			split := s.Split("z", pb.Cut_CUT_LINK)
 			s.waitForChildren(split)
 			s.moveReplica(split.LeftId, s.follower, s.spare) // The recorded writes need a survivor.
 			retired, shard = append(retired, s.follower), split.RightId
 		}
-		var starts []func()
 		for _, m := range retired {
-			start := m.Start
-			switch variant {
-			case "restarted":
-				m.Kill()
-			case "resumed":
-				start = m.Pause()
-			default:
-				reboot(m)
-			}
-			starts = append(starts, start)
+			reboot(m)
 		}
 		s.recoverWithout(retired, request)
+		for _, m := range retired {
+			m.Start()
+		}
+		if s.RunFor(5 * time.Second); variant == "all voters, restarted again" {
+			for _, m := range retired {
+				m.Kill()
+				m.Start()
+			}
+			s.RunFor(5 * time.Second)
+		}
+		s.requireNoService(retired, 0)
+		if request.AllowEmpty {
+			s.Contains(s.findUnavailableReason(s.leader, shard), "cannot tell whether 'shard recover' has retired it")
+		}
+	}, withNodeCount(6))
+}
+
+func TestRetiredNodesThatWereNotPoweredOffWaitForTheirNotice(t *testing.T) {
+	runScenarios(t, nameVariants("restarted", "resumed"), func(s *scenario, variant string) {
+		retired := []*Machine{s.leader, s.other}
+		var starts []func()
+		for _, m := range retired {
+			if variant == "resumed" {
+				starts = append(starts, m.Pause())
+			} else {
+				m.Kill()
+				starts = append(starts, m.Start)
+			}
+		}
+		s.recoverWithout(retired, newRecoveryOfAll())
 		for _, start := range starts {
 			start()
 		}
-		s.requireNoService(retired, 0)
-		s.Contains(s.findUnavailableReason(s.leader, shard), "cannot tell whether 'shard recover' has retired it")
+		s.requireNoEarlyAnswer(s.leader)
+		retiredID := s.leader.ID
+		s.Network.Heal()
+		s.WaitUntil("the retired node exits", func() bool { return s.leader.ID != retiredID })
+	}, withNodeCount(6))
+}
+
+func TestResumedSoleVoterWaitsForNoticeOfRetirement(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.leader.Kill()
+		s.other.Kill()
+		s.recoverWithout([]*Machine{s.leader, s.other}, newRecoveryOfAll())
+		s.executeUnrecordedThrough(s.follower, NewGet("z#key"))
+		resume := s.follower.Pause()
+		s.RunFor(5 * time.Second)
+		s.Network.Isolate(s.follower)
+		resume()
+		s.requireNoEarlyAnswer(s.follower)
+		s.executeUnrecordedThrough(s.follower, NewGet("z#key"))
 	}, withNodeCount(6))
 }
 
@@ -78,23 +127,20 @@ func TestRetiredNodesThatNeverStoppedRefuseClientWithRecoveredRoute(t *testing.T
 }
 
 func TestClusterRestartsWithoutOneOfThreeNodes(t *testing.T) {
-	runScenarios(t, nameVariants("marked as dead", "confirmed", "returns"), func(s *scenario, variant string) {
+	runScenarios(t, nameVariants("marked as dead", "just failed", "resumed"), func(s *scenario, variant string) {
 		if s.other.Kill(); variant == "marked as dead" {
 			s.RunFor(15 * time.Second)
 		}
-		s.leader.Kill()
-		s.follower.Kill()
-		s.leader.Start()
-		s.follower.Start()
-		if variant != "marked as dead" {
-			s.RunFor(5 * time.Second)
-			s.Contains(s.findUnavailableReason(s.follower, s.parentID), "run 'splitkv node confirm-disk'")
+		starts := []func(){s.leader.Start, s.follower.Start}
+		if variant == "resumed" {
+			starts = []func(){s.leader.Pause(), s.follower.Pause()}
+		} else {
+			s.leader.Kill()
+			s.follower.Kill()
 		}
-		switch variant {
-		case "confirmed":
-			s.follower.confirmMembership()
-		case "returns":
-			s.other.Start()
+		s.RunFor(time.Minute)
+		for _, start := range starts {
+			start()
 		}
 		start := s.Elapsed()
 		s.put(leftKey, "1")
@@ -102,14 +148,27 @@ func TestClusterRestartsWithoutOneOfThreeNodes(t *testing.T) {
 	})
 }
 
+func TestRebootedNodesServeWithoutHalfOfTheClusterOnceOneIsConfirmed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.rebootAll()
+		for _, m := range []*Machine{s.leader, s.follower, s.other} {
+			m.Start()
+		}
+		s.RunFor(5 * time.Second)
+		s.Contains(s.findUnavailableReason(s.follower, s.parentID), "run 'splitkv node confirm-disk'")
+		s.follower.confirmMembership()
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+	}, withNodeCount(6))
+}
+
 func TestLargeClusterRestartsWithoutAlmostAThirdOfItsNodes(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		for _, m := range s.Machines {
-			m.Kill()
+			reboot(m)
 		}
 		absentCount := 0
 		for _, m := range s.Machines {
-			if m != s.leader && m != s.follower && absentCount < 7 {
+			if m != s.leader && m != s.follower && m != s.other && absentCount < 7 {
 				absentCount++
 			} else {
 				m.Start()
@@ -121,5 +180,5 @@ func TestLargeClusterRestartsWithoutAlmostAThirdOfItsNodes(t *testing.T) {
 	}, withNodeCount(24))
 }
 
-// confirmMembership is the operator's step for a node that cannot complete its membership check. No replica of m may be recovering.
+// confirmMembership ends m's membership check, as an operator can.
 func (m *Machine) confirmMembership() { m.Call(func(n *node.Node) { n.ConfirmDisk() }) }

@@ -1264,8 +1264,10 @@ type Identity struct {
 	PeerPositions []*PeerPosition `protobuf:"bytes,8,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`
 	// Earlier releases preserve it as an unknown field.
 	RecoveryFence *RecoveryFence `protobuf:"bytes,150,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The machine has rebooted, or the disk may be an old copy, and no other node has confirmed this one's membership since.
+	IsUnconfirmedSinceReboot bool `protobuf:"varint,9,opt,name=is_unconfirmed_since_reboot,json=isUnconfirmedSinceReboot,proto3" json:"is_unconfirmed_since_reboot,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -1366,6 +1368,13 @@ func (x *Identity) GetRecoveryFence() *RecoveryFence {
 		return x.RecoveryFence
 	}
 	return nil
+}
+
+func (x *Identity) GetIsUnconfirmedSinceReboot() bool {
+	if x != nil {
+		return x.IsUnconfirmedSinceReboot
+	}
+	return false
 }
 
 // RecoveryFence holds what the recoveries of lost shards have excluded from the cluster. It only grows.
@@ -1747,7 +1756,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
 	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
-	"\vDAMAGE_ROWS\x10\x03\"\xd0\x03\n" +
+	"\vDAMAGE_ROWS\x10\x03\"\x8f\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fdisk_version\x18\x1a \x01(\rR\vdiskVersion\x12\x1d\n" +
@@ -1761,7 +1770,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"peerEpochs\x12,\n" +
 	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\x12E\n" +
 	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\x12G\n" +
-	"\x0erecovery_fence\x18\x96\x01 \x01(\v2\x1f.splitkv.state.v1.RecoveryFenceR\rrecoveryFence\"\xcf\x01\n" +
+	"\x0erecovery_fence\x18\x96\x01 \x01(\v2\x1f.splitkv.state.v1.RecoveryFenceR\rrecoveryFence\x12=\n" +
+	"\x1bis_unconfirmed_since_reboot\x18\t \x01(\bR\x18isUnconfirmedSinceReboot\"\xcf\x01\n" +
 	"\rRecoveryFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10retired_node_ids\x18\x02 \x03(\x04R\x0eretiredNodeIds\x12=\n" +

@@ -470,6 +470,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.DiskEpoch = m.DiskEpoch
 	r.HighestDiskEpoch = m.HighestDiskEpoch
 	r.RecoveryFence = m.RecoveryFence.CloneVT()
+	r.IsUnconfirmedSinceReboot = m.IsUnconfirmedSinceReboot
 	if rhs := m.DirectoryState; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1300,6 +1301,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 				return false
 			}
 		}
+	}
+	if this.IsUnconfirmedSinceReboot != that.IsUnconfirmedSinceReboot {
+		return false
 	}
 	if this.DiskVersion != that.DiskVersion {
 		return false
@@ -2608,6 +2612,16 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.IsUnconfirmedSinceReboot {
+		i--
+		if m.IsUnconfirmedSinceReboot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.PeerPositions) > 0 {
 		for iNdEx := len(m.PeerPositions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PeerPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3429,6 +3443,9 @@ func (m *Identity) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsUnconfirmedSinceReboot {
+		n += 2
 	}
 	if m.DiskVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskVersion))
@@ -6267,6 +6284,26 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedSinceReboot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedSinceReboot = bool(v != 0)
 		case 26:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskVersion", wireType)
@@ -9588,6 +9625,26 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedSinceReboot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedSinceReboot = bool(v != 0)
 		case 26:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskVersion", wireType)
