@@ -216,10 +216,16 @@ func (n *Node) Identity() (clusterID string, id ids.NodeID) {
 // Execute answers each of requests exactly once, within a few seconds. It takes
 // ownership of the requests, but not of the slice.
 func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
-	n.options.Cork.BeginTasks(len(requests))
-	defer n.options.Cork.EndTasks(len(requests))
+	n.ExecuteBatch(kv.RequestBatch{Messages: requests}, responder)
+}
+
+// ExecuteBatch is Execute for requests in both forms.
+func (n *Node) ExecuteBatch(requests kv.RequestBatch, responder gateway.Responder) {
+	n.options.Cork.BeginTasks(requests.Len())
+	defer n.options.Cork.EndTasks(requests.Len())
 	if n.options.checkMachine() {
-		n.gateway.Execute(n.gateway.Transactions.Coordinator.TakeRequests(requests, responder), responder)
+		requests.Messages = n.gateway.Transactions.Coordinator.TakeRequests(requests.Messages, responder)
+		n.gateway.ExecuteBatch(requests, responder)
 	}
 }
 

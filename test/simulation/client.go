@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 	c, receiver, isAnswered := m.cluster, m.running, false
 	m.Call(func(n *node.Node) {
-		n.Execute([]*pb.Request{request.CloneVT()}, gateway.ResponderFunc(func(response *pb.Response) {
+		n.ExecuteBatch(transmitRequest(request), gateway.ResponderFunc(func(response *pb.Response) {
 			if receiver.isDead {
 				return
 			}
@@ -35,6 +36,17 @@ func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 			c.After(c.DrawDuration(minLinkDelay, maxLinkDelay), func() { done(response) })
 		}))
 	})
+}
+
+// transmitRequest returns request as a node decodes it from a client's frame.
+func transmitRequest(request *pb.Request) (batch kv.RequestBatch) {
+	encoded, _ := request.MarshalVT() // cannot fail
+	lease := kv.RequestDecoders.Acquire(len(encoded))
+	defer kv.RequestDecoders.Release(lease)
+	if err := lease.Slabs.AppendRequest(&batch, encoded); err != nil {
+		panic(err)
+	}
+	return batch
 }
 
 // Client retries requests by the rules of the Go client. It suffers the

@@ -11,6 +11,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/node/fanin"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 const (
@@ -164,7 +165,7 @@ func TestRelayRepeatsWriteWithIDInDoubt(t *testing.T) {
 			s.WaitUntil("the leader answers", func() bool { return len(replies.Packets) > 0 })
 			replies.Release()
 			unmarked := s.Network.Drop(func(p *Packet) bool {
-				return slices.ContainsFunc(p.Message.Forward.GetRequests(), func(r *pb.Request) bool {
+				return slices.ContainsFunc(listRequests(p.Message.Forward), func(r *pb.Request) bool {
 					return r.WriteID().GetClientLow() == 1 && !r.WriteID().InDoubt
 				})
 			})
@@ -218,4 +219,15 @@ func TestNewClientsLeaveLeaderThatHasLongBeenIsolated(t *testing.T) {
 		isStopped = true
 		s.requireWritePause(maxWritePause)
 	}, withUniformDisks)
+}
+
+func listRequests(forward *peerpb.Forward) (requests []*pb.Request) {
+	for _, encoded := range forward.GetRequests() {
+		request := &pb.Request{}
+		if err := request.UnmarshalVTUnsafe(encoded); err != nil {
+			panic(err)
+		}
+		requests = append(requests, request)
+	}
+	return requests
 }

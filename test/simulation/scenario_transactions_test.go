@@ -129,7 +129,7 @@ func matchResolution(kind pb.TxnResolution_Kind) stepMatcher {
 }
 
 func (matches stepMatcher) matchPacket(p *Packet) bool {
-	return slices.ContainsFunc(p.Message.Forward.GetRequests(), matches)
+	return slices.ContainsFunc(listRequests(p.Message.Forward), matches)
 }
 
 // holdStep returns once the given step of request is in the network.

@@ -52,8 +52,8 @@ type WorkSummary struct {
 	OnlyDeletes bool
 }
 
-// rowOverheadBytes approximates a row's header and its lengths in an entry.
-const rowOverheadBytes = 24
+// RowOverheadBytes approximates a row's header and its lengths in an entry.
+const RowOverheadBytes = 24
 
 // The kinds of request.
 var (

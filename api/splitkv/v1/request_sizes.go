@@ -2,7 +2,7 @@ package splitkvv1
 
 func estimateKeyBytes(keys [][]byte) (byteCount int) {
 	for _, key := range keys {
-		byteCount += rowOverheadBytes + len(key)
+		byteCount += RowOverheadBytes + len(key)
 	}
 	return byteCount
 }
@@ -13,7 +13,7 @@ func (r *TxnRequest) countElements() ElementCounts {
 
 func (r *TxnRequest) estimateBytes() (byteCount int) {
 	for _, mutation := range r.Mutations {
-		byteCount += rowOverheadBytes + len(mutation.Key) + len(mutation.Value)
+		byteCount += RowOverheadBytes + len(mutation.Key) + len(mutation.Value)
 	}
 	for _, condition := range r.Conditions {
 		byteCount += len(condition.Key) + len(condition.Value)
@@ -27,12 +27,17 @@ func (r *TxnRequest) estimateBytes() (byteCount int) {
 func (r *TxnRequest) summarizeWork() WorkSummary {
 	work := WorkSummary{SetsTTL: len(r.IdempotencyKey) > 0, ReadsRecord: len(r.Conditions) > 0, OnlyDeletes: len(r.Mutations) > 0}
 	for _, mutation := range r.Mutations {
-		work.ValueBytes += len(mutation.Value)
-		work.OnlyDeletes = work.OnlyDeletes && mutation.Kind == Mutation_KIND_DELETE
-		work.SetsTTL = work.SetsTTL || mutation.TtlMs != 0
-		work.ReadsRecord = work.ReadsRecord || mutation.Kind != Mutation_KIND_PUT
+		work.AddMutation(mutation.Kind, len(mutation.Value), mutation.TtlMs)
 	}
 	return work
+}
+
+// AddMutation counts one mutation of a transaction.
+func (w *WorkSummary) AddMutation(kind Mutation_Kind, valueBytes int, ttlMs uint64) {
+	w.ValueBytes += valueBytes
+	w.OnlyDeletes = w.OnlyDeletes && kind == Mutation_KIND_DELETE
+	w.SetsTTL = w.SetsTTL || ttlMs != 0
+	w.ReadsRecord = w.ReadsRecord || kind != Mutation_KIND_PUT
 }
 
 func (r *LoadRequest) countElements() ElementCounts {
@@ -44,10 +49,10 @@ func (r *LoadRequest) countElements() ElementCounts {
 
 func (r *LoadRequest) estimateBytes() (byteCount int) {
 	for _, record := range r.ListRecords() {
-		byteCount += rowOverheadBytes + len(record.Key) + len(record.Value)
+		byteCount += RowOverheadBytes + len(record.Key) + len(record.Value)
 	}
 	for _, result := range r.IdempotencyResults {
-		byteCount += rowOverheadBytes + result.SizeVT()
+		byteCount += RowOverheadBytes + result.SizeVT()
 	}
 	return byteCount + r.Mark.SizeVT()
 }

@@ -21,6 +21,12 @@ func Partition(key []byte) []byte {
 	return key
 }
 
+// IsInPartition reports whether Partition(key) equals partition, which is a result of Partition.
+func IsInPartition(key, partition []byte) bool {
+	length := len(partition)
+	return bytes.HasPrefix(key, partition) && (len(key) == length || length > 0 && partition[length-1] == PartitionSeparator)
+}
+
 // IsPartitionBoundary reports whether every partition lies wholly on one side of key.
 func IsPartitionBoundary(key []byte) bool { return len(Partition(key)) == len(key) }
 

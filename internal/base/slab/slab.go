@@ -30,3 +30,27 @@ func (s *Slab[T]) Clone(values []T) []T {
 	}
 	return append(s.Make(len(values))[:0], values...)
 }
+
+// ListBuilder builds one list after another in a Slab. Its zero value is ready.
+type ListBuilder[T any] struct {
+	lists Slab[T]
+	// Current is the unfinished list.
+	Current []T
+}
+
+// AppendZero extends the list. Its result is valid until the next call of any method.
+func (b *ListBuilder[T]) AppendZero() *T {
+	var zero T
+	b.Current = append(b.Current, zero)
+	return &b.Current[len(b.Current)-1]
+}
+
+// FinishList returns the list, or nil if it is empty.
+func (b *ListBuilder[T]) FinishList() []T {
+	list := b.lists.Clone(b.Current)
+	b.DiscardList()
+	return list
+}
+
+// DiscardList starts a new list.
+func (b *ListBuilder[T]) DiscardList() { b.Current = b.Current[:0] }

@@ -32,14 +32,15 @@ func GetClass(request *pb.Request, size int) Class {
 	case kind.BypassesAdmission:
 		return UrgentRequests
 	case kind.IsWrite:
-		return getWriteClass(size)
+		return GetWriteClass(size)
 	case !kind.ReadsRange && request.CountElements().Keys <= maxCheapKeyCount:
 		return CheapReads
 	}
 	return CostlyReads
 }
 
-func getWriteClass(size int) Class {
+// GetWriteClass is GetClass for a write that needs admission.
+func GetWriteClass(size int) Class {
 	if size >= MinLargeWriteBytes {
 		return LargeWrites
 	}

@@ -31,7 +31,7 @@ type EncodedWrite struct {
 }
 
 // GetClass returns the write's class.
-func (w EncodedWrite) GetClass() Class { return getWriteClass(w.Size) }
+func (w EncodedWrite) GetClass() Class { return GetWriteClass(w.Size) }
 
 // GetTimeout returns the timeout by which a Backlog would judge the write.
 func (w EncodedWrite) GetTimeout() time.Duration {
@@ -65,7 +65,7 @@ func (w *WriteQueue[T]) Push(item T) *pb.Failure {
 	if deadline.Timeout != 0 && deadline.Timeout < w.minTimeout {
 		return TooSlowFailure
 	}
-	return w.queues[getWriteClass(size)].push(item, deadline, size)
+	return w.queues[GetWriteClass(size)].push(item, deadline, size)
 }
 
 // IsLargeNext reports whether Pop would return large writes.
@@ -97,7 +97,7 @@ func (w *WriteQueue[T]) PopSmall(maxCount, maxSize int, now time.Duration) (item
 func (w *WriteQueue[T]) Requeue(items []T) {
 	var itemsByClass [2][]T
 	for _, item := range items {
-		class := getWriteClass(item.GetSize())
+		class := GetWriteClass(item.GetSize())
 		itemsByClass[class] = append(itemsByClass[class], item)
 	}
 	for class, classItems := range itemsByClass {

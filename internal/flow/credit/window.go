@@ -24,12 +24,15 @@ const (
 func GetCost(request *pb.Request, size int) int {
 	switch kind := request.Kind(); {
 	case kind.IsWrite:
-		return 1 + size/bytesPerCost
+		return GetWriteCost(size)
 	case kind.ReadsRange:
 		return scanCost
 	}
 	return 1 + request.CountElements().Keys/keysPerCost
 }
+
+// GetWriteCost is GetCost for a write.
+func GetWriteCost(size int) int { return 1 + size/bytesPerCost }
 
 // InitialPool is the credit of one sender's flows to one node until their first replies. They
 // share it, so that the children of a split do not multiply it. The zero InitialPool is unused.

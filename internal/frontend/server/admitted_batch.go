@@ -6,6 +6,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // admittedBatch is the Responder of requests that were admitted together. Their
@@ -23,35 +24,45 @@ type admittedBatch struct {
 // admit returns nil if the window has closed, and then requests must not be
 // executed. The reader checks for room first. A response can fill the window
 // after that check, but admit must not wait: an event loop is also the writer.
-func (w *window) admit(requests []*pb.Request, encodedBytes int) *admittedBatch {
+func (w *window) admit(requests kv.RequestBatch, encodedBytes int) *admittedBatch {
 	admitted := &admittedBatch{
-		window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests), byteCount: encodedBytes,
-		memoryBytes: encodedBytes + estimateDecodedBytes(requests...),
+		window: w, start: time.Now(), requestCount: requests.Len(), pendingCount: requests.Len(), byteCount: encodedBytes,
+		memoryBytes: encodedBytes + estimateDecodedBytes(requests.Messages...),
 	}
-	last := requests[len(requests)-1]
-	admitted.lastRequestID, admitted.lastWrite = last.Id, getWriteIdentity(last.WriteID())
+	for _, flat := range requests.FlatWrites {
+		admitted.memoryBytes += estimateElementBytes(flat.Write.CountElements())
+	}
+	if count := len(requests.FlatWrites); count > 0 {
+		last := requests.FlatWrites[count-1]
+		admitted.lastRequestID, admitted.lastWrite = last.ID, getFlatIdentity(last.Write)
+	} else {
+		last := requests.Messages[len(requests.Messages)-1]
+		admitted.lastRequestID, admitted.lastWrite = last.Id, getWriteIdentity(last.WriteID())
+	}
 	w.connection.recordRequest(admitted.start)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.closed {
 		return nil
 	}
-	w.executingCount += len(requests)
+	w.executingCount += requests.Len()
 	w.executingBytes += admitted.byteCount
 	w.connection.executing.Add(admitted.memoryBytes)
 	return admitted
 }
 
 // estimateDecodedBytes returns the memory of requests beside their encoding, which they alias.
-func estimateDecodedBytes(requests ...*pb.Request) int {
-	byteCount := len(requests) * admission.RequestOverheadBytes
+func estimateDecodedBytes(requests ...*pb.Request) (byteCount int) {
 	for _, request := range requests {
-		counts := request.CountElements()
-		// RequestOverheadBytes covers one condition and one mutation.
-		byteCount += rpc.DecodedKeyBytes*counts.Keys + rpc.DecodedMessageBytes*max(counts.Messages-2, 0) +
-			rpc.DecodedIntegerBytes*counts.Integers
+		byteCount += estimateElementBytes(request.CountElements())
 	}
 	return byteCount
+}
+
+func estimateElementBytes(counts pb.ElementCounts) int {
+	// RequestOverheadBytes covers one condition and one mutation.
+	return admission.RequestOverheadBytes + rpc.DecodedKeyBytes*counts.Keys + rpc.DecodedMessageBytes*max(counts.Messages-2, 0) +
+		rpc.DecodedIntegerBytes*counts.Integers
 }
 
 // HasRoom implements gateway.BoundedResponder.

@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 type grpcBatchConn struct {
@@ -89,7 +89,7 @@ func (s *blockingStream) serve() (err error) {
 
 func (s *blockingStream) readUntilError() {
 	defer close(s.readerDone)
-	execute := func(requests []*pb.Request, batch *admittedBatch) { s.node.Execute(requests, batch) }
+	execute := func(requests kv.RequestBatch, batch *admittedBatch) { s.node.ExecuteBatch(requests, batch) }
 	var err error
 	for err == nil {
 		if s.window.waitForRoom(); s.hasRequests() {

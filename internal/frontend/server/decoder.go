@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // maxDecodedRequests and maxDecodedBytes divide a large batch. The window then applies
@@ -29,12 +30,15 @@ const minScreenedBytes = 16 << 10
 // faster than requests arrive. Otherwise they would queue in the sockets, and the
 // leader would serve only requests whose callers have given up.
 type batchDecoder struct {
+	rpc.Message // nil: a batch is only decoded, never sent
 	// RequestBatch holds the current part, without the requests of refusals.
-	pb.RequestBatch
+	kv.RequestBatch
 	refusals []refusal
 	// undecoded is the rest of the batch, and sentTime its cluster_time_micros.
 	undecoded []byte
 	sentTime  ids.Timestamp
+	// otherFields has the fields of the current part that are no requests.
+	otherFields pb.RequestBatch
 	// batchBytes is the size of the buffer that undecoded aliases.
 	batchBytes int
 
@@ -68,8 +72,8 @@ func (d *batchDecoder) UnmarshalVTUnsafe(data []byte) error {
 func (d *batchDecoder) SizeVT() int { return len(d.undecoded) }
 
 func (d *batchDecoder) reset() {
-	clear(d.Requests)
-	d.RequestBatch, d.refusals = pb.RequestBatch{Requests: d.Requests[:0]}, d.refusals[:0]
+	d.Reset()
+	d.otherFields, d.refusals = pb.RequestBatch{}, d.refusals[:0]
 }
 
 // decodePart decodes the next requests, whose way to the node took transit, and returns their encoded size.
@@ -106,8 +110,8 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 	if err = cmp.Or(err, d.decodeRequests(data[start:end])); err != nil {
 		return 0, err
 	}
-	for index := 0; mayShed && index < len(d.Requests); index++ {
-		d.storms.checkAttempt(d.Requests[index].WriteID(), now)
+	if mayShed {
+		d.checkAttempts(now)
 	}
 	if transit >= time.Millisecond {
 		d.deductTransit(transit)
@@ -124,7 +128,22 @@ func (d *batchDecoder) decodeRequests(data []byte) error {
 	if d.batchBytes > max(maxDecodedBytes, 2*len(data)) {
 		data = bytes.Clone(data)
 	}
-	return rpc.DecodeRequests(&d.RequestBatch, data)
+	lease := kv.RequestDecoders.Acquire(len(data))
+	defer kv.RequestDecoders.Release(lease)
+	return rpc.DecodeRepeatedField(&d.otherFields, data, rpc.BatchRequestsField, func(encoded []byte) error {
+		return lease.Slabs.AppendRequest(&d.RequestBatch, encoded)
+	})
+}
+
+func (d *batchDecoder) checkAttempts(now time.Duration) {
+	for _, request := range d.Messages {
+		d.storms.checkAttempt(request.WriteID(), now)
+	}
+	var id pb.WriteID
+	for _, flat := range d.FlatWrites {
+		id.ClientLow, id.Sequence, id.InDoubt = flat.Write.GetAttempt()
+		d.storms.checkAttempt(&id, now)
+	}
 }
 
 // raiseRetryDelays keeps retries out of the socket's backlog. It also lets the
@@ -142,13 +161,23 @@ func (d *batchDecoder) raiseRetryDelays(minDelayMs uint32) {
 }
 
 func (d *batchDecoder) deductTransit(transit time.Duration) {
-	d.Requests = slices.DeleteFunc(d.Requests, func(request *pb.Request) (isExpired bool) {
+	d.Messages = slices.DeleteFunc(d.Messages, func(request *pb.Request) (isExpired bool) {
 		if request.RemainingMs, isExpired = admission.DeductTransit(request.RemainingMs, transit); isExpired {
 			d.refusals = append(d.refusals, refusal{request.Id, admission.ExpiredFailure})
 			d.lastRefused = getWriteIdentity(request.WriteID())
 		}
 		return isExpired
 	})
+	unexpired := d.FlatWrites[:0]
+	for _, flat := range d.FlatWrites {
+		var isExpired bool
+		if flat.RemainingMs, isExpired = admission.DeductTransit(flat.RemainingMs, transit); isExpired {
+			d.refusals, d.lastRefused = append(d.refusals, refusal{flat.ID, admission.ExpiredFailure}), getFlatIdentity(flat.Write)
+		} else {
+			unexpired = append(unexpired, flat)
+		}
+	}
+	d.FlatWrites = slices.Delete(d.FlatWrites, len(unexpired), len(d.FlatWrites))
 }
 
 // shedRequest reports whether it has refused the request in one field of a batch.

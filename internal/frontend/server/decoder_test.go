@@ -63,10 +63,10 @@ func FuzzBatchDecoder(f *testing.F) {
 			return // The malformed part may be in a refused request.
 		}
 		require.NoError(t, err)
-		decoded, refusals := decoder.Requests, decoder.refusals
+		decoded, refusals := listMessages(decoder.RequestBatch), decoder.refusals
 		for _, request := range expected.Requests {
-			if len(decoded) > 0 && decoded[0].EqualVT(request) {
-				decoded = decoded[1:]
+			if index := slices.IndexFunc(decoded, request.EqualVT); index >= 0 {
+				decoded = slices.Delete(decoded, index, index+1)
 				continue
 			}
 			require.NotEmpty(t, refusals)
@@ -98,9 +98,10 @@ func TestPartsDoNotAliasLargeBatch(t *testing.T) {
 	for len(decoder.undecoded) > 0 {
 		_, err := decoder.decodePart(0)
 		require.NoError(t, err)
-		decoded = append(decoded, decoder.Requests...)
+		decoded = append(decoded, listMessages(decoder.RequestBatch)...)
 	}
 	clear(data)
+	slices.SortFunc(decoded, func(a, b *pb.Request) int { return int(a.Id) - int(b.Id) })
 	require.True(t, slices.EqualFunc(expected, decoded, (*pb.Request).EqualVT))
 }
 
@@ -185,9 +186,9 @@ func BenchmarkRefusal(b *testing.B) {
 				if isShed {
 					w.refuseRequests(decoder.refusals, writeIdentity{})
 				} else {
-					admitted = w.admit(decoder.Requests, len(data))
+					admitted = w.admit(decoder.RequestBatch, len(data))
 				}
-				for _, request := range decoder.Requests {
+				for _, request := range listMessages(decoder.RequestBatch) {
 					_ = request.Validate()
 					admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
 				}

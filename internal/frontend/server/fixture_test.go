@@ -29,6 +29,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 const testClusterTime = 12345
@@ -95,6 +96,20 @@ func (n *fakeNode) Execute(requests []*pb.Request, responder Responder) {
 			responder.Respond(response)
 		}
 	}
+}
+
+func (n *fakeNode) ExecuteBatch(requests kv.RequestBatch, responder Responder) {
+	n.Execute(listMessages(requests), responder)
+}
+
+// listMessages returns the messages of requests, followed by those of its flat writes.
+func listMessages(requests kv.RequestBatch) []*pb.Request {
+	messages := slices.Clone(requests.Messages)
+	for _, flat := range requests.FlatWrites {
+		message := flat.NewRequest()
+		message.Txn, messages = flat.Write.DecodeTxn(), append(messages, message)
+	}
+	return messages
 }
 
 func (n *fakeNode) ShedWrite(write admission.EncodedWrite) *pb.Failure {

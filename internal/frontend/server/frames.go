@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 const (
@@ -31,15 +31,15 @@ type frameLoops struct {
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
 func newFrameLoops(getNode func() Node, cork *rounds.Cork) frameLoops {
 	pacer := rounds.NewPacer(runtime.GOMAXPROCS(0))
-	execute := func(requests []*pb.Request, responder Responder) {
+	execute := func(requests kv.RequestBatch, responder Responder) {
 		node := getNode()
-		pacer.CountRequests(len(requests), func(index int) ids.ShardID {
-			if requests[index].Validate() != nil {
-				return 0
+		pacer.CountRequests(requests.Len(), func(index int) ids.ShardID {
+			if key, isValid := requests.GetFirstKey(index); isValid {
+				return node.Routes().Lookup(key).GetShard().ShardID()
 			}
-			return node.Routes().Lookup(requests[index].FirstKey()).GetShard().ShardID()
+			return 0
 		})
-		node.Execute(requests, responder)
+		node.ExecuteBatch(requests, responder)
 	}
 	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })

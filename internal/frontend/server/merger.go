@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // maxMergedRequests keeps a long round from delaying its first requests.
@@ -13,8 +14,8 @@ const maxMergedRequests = 128
 // requestMerger joins the batches of many connections into one. With thousands
 // of connections a batch holds one request, and each Execute wakes a replica.
 type requestMerger struct {
-	execute  func([]*pb.Request, Responder)
-	requests []*pb.Request
+	execute  func(kv.RequestBatch, Responder)
+	requests kv.RequestBatch
 	senders  mergedSenders
 }
 
@@ -42,23 +43,32 @@ func (m mergedSenders) HasRoom(index uint64, byteCount int) bool {
 	return m[index].responder.HasRoom(m[index].requestID, byteCount)
 }
 
-func (m *requestMerger) add(requests []*pb.Request, responder *admittedBatch) {
-	for _, request := range requests {
-		m.senders = append(m.senders, mergedSender{responder, request.Id})
-		request.Id = uint64(len(m.requests))
-		m.requests = append(m.requests, request)
+func (m *requestMerger) add(requests kv.RequestBatch, responder *admittedBatch) {
+	for _, request := range requests.Messages {
+		request.Id = m.addSender(responder, request.Id)
+		m.requests.Messages = append(m.requests.Messages, request)
 	}
-	if len(m.requests) >= maxMergedRequests {
+	for _, flat := range requests.FlatWrites {
+		flat.ID = m.addSender(responder, flat.ID)
+		m.requests.FlatWrites = append(m.requests.FlatWrites, flat)
+	}
+	if len(m.senders) >= maxMergedRequests {
 		m.flush()
 	}
 }
 
+// addSender returns the request's ID in the merged batch.
+func (m *requestMerger) addSender(responder *admittedBatch, requestID uint64) uint64 {
+	m.senders = append(m.senders, mergedSender{responder, requestID})
+	return uint64(len(m.senders) - 1)
+}
+
 func (m *requestMerger) flush() {
-	if len(m.requests) == 0 {
+	if len(m.senders) == 0 {
 		return
 	}
 	m.execute(m.requests, slices.Clone(m.senders))
-	clear(m.requests)
+	m.requests.Reset()
 	clear(m.senders)
-	m.requests, m.senders = m.requests[:0], m.senders[:0]
+	m.senders = m.senders[:0]
 }

@@ -40,6 +40,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // Responder receives responses, on any goroutine, without blocking.
@@ -49,6 +50,8 @@ type Responder = interface{ Respond(*pb.Response) }
 type Node interface {
 	// Execute validates each request and answers it exactly once, within seconds.
 	Execute(requests []*pb.Request, responder Responder)
+	// ExecuteBatch is Execute. It does not retain the slices of requests.
+	ExecuteBatch(requests kv.RequestBatch, responder Responder)
 	// ShedWrite returns why write is refused, and then counts it, or nil.
 	ShedWrite(write admission.EncodedWrite) *pb.Failure
 	// CountStores returns the number of stores that have files open.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // stormTimeout without a refusal ends a storm.
@@ -28,6 +29,11 @@ type writeIdentity struct{ clientLow, sequence uint64 }
 
 func getWriteIdentity(id *pb.WriteID) writeIdentity {
 	return writeIdentity{id.GetClientLow(), id.GetSequence()}
+}
+
+func getFlatIdentity(write *kv.PreparedWrite) writeIdentity {
+	clientLow, sequence, _ := write.GetAttempt()
+	return writeIdentity{clientLow, sequence}
 }
 
 // refusalSample is a refused write that must not return before earliestRetry.

@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // refusingStream refuses every write, before or after its admission.
@@ -36,7 +37,7 @@ func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Durati
 	if s.isShed {
 		s.refuseRequests([]refusal{{sequence, admission.OverloadedFailure}}, getWriteIdentity(request.WriteID()))
 	} else {
-		s.admit([]*pb.Request{request}, 0).Respond(
+		s.admit(kv.RequestBatch{Messages: []*pb.Request{request}}, 0).Respond(
 			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
 	}
 	if responses, _, _ := s.appendResponses(nil); len(responses) > 0 {

@@ -13,10 +13,11 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
-// executeFunc has the contract of Node.Execute.
-type executeFunc func([]*pb.Request, *admittedBatch)
+// executeFunc has the contract of Node.ExecuteBatch.
+type executeFunc func(kv.RequestBatch, *admittedBatch)
 
 // batchConn is a gRPC stream or a frame connection.
 type batchConn interface {
@@ -94,12 +95,12 @@ func (s *stream) admitRequests(execute executeFunc) error {
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
 	}
-	s.node.ObserveClientTime(ids.Timestamp(s.requests.HybridTimeMicros))
+	s.node.ObserveClientTime(ids.Timestamp(s.requests.otherFields.HybridTimeMicros))
 	if len(s.requests.refusals) > 0 {
 		s.window.refuseRequests(s.requests.refusals, s.requests.lastRefused)
 	}
-	requests := s.requests.Requests
-	if len(requests) == 0 {
+	requests := s.requests.RequestBatch
+	if requests.Len() == 0 {
 		return nil
 	}
 	admitted := s.window.admit(requests, encodedBytes)
@@ -107,22 +108,34 @@ func (s *stream) admitRequests(execute executeFunc) error {
 		return nil
 	}
 	if s.server.draining.Err() != nil {
-		for _, request := range requests {
-			admitted.Respond(newRejection(request.Id, pb.Failure_REASON_UNAVAILABLE, "node is stopping"))
-		}
-		return nil
-	}
-	if s.identity.Role < security.RoleReadWrite {
-		requests = slices.DeleteFunc(requests, func(request *pb.Request) bool {
-			if !request.IsWrite() {
-				return false
+		rejectRequests(&requests, admitted, func(bool) *pb.Failure { return nodeStopping })
+	} else if s.identity.Role < security.RoleReadWrite {
+		rejectRequests(&requests, admitted, func(isWrite bool) *pb.Failure {
+			if !isWrite {
+				return nil
 			}
-			admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: s.denyWrite()})
-			return true
+			return s.denyWrite()
 		})
 	}
-	execute(requests, admitted)
+	if requests.Len() > 0 {
+		execute(requests, admitted)
+	}
 	return nil
+}
+
+var nodeStopping = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "node is stopping"}
+
+// rejectRequests answers and removes the requests for which getFailure does not return nil.
+func rejectRequests(requests *kv.RequestBatch, responder Responder, getFailure func(isWrite bool) *pb.Failure) {
+	rejectRequest := func(id uint64, isWrite bool) bool {
+		failure := getFailure(isWrite)
+		if failure != nil {
+			responder.Respond(&pb.Response{Id: id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+		}
+		return failure != nil
+	}
+	requests.Messages = slices.DeleteFunc(requests.Messages, func(request *pb.Request) bool { return rejectRequest(request.Id, request.IsWrite()) })
+	requests.FlatWrites = slices.DeleteFunc(requests.FlatWrites, func(flat kv.FlatWrite) bool { return rejectRequest(flat.ID, true) })
 }
 
 // screenRequest authorizes a request, and reserves the memory of its decoded form.

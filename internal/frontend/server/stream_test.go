@@ -16,6 +16,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 func runOnEachStream(t *testing.T, test func(*testing.T, *fakeNode, *testServer, testStream)) {
@@ -111,13 +112,13 @@ func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 // An event loop is both the reader and the writer, so it would wait for itself.
 func TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck(t *testing.T) {
 	w := newTestWindow()
-	earlier := w.admit([]*pb.Request{{}}, 0)
+	earlier := w.admit(kv.RequestBatch{Messages: []*pb.Request{{}}}, 0)
 	require.False(t, w.isFull())
 	earlier.Respond(&pb.Response{Records: []*pb.Record{{Value: make([]byte, maxWindowBytes)}}})
 	require.True(t, w.isFull())
 
 	var admitted atomic.Pointer[admittedBatch]
-	go func() { admitted.Store(w.admit([]*pb.Request{{}}, 0)) }()
+	go func() { admitted.Store(w.admit(kv.RequestBatch{Messages: []*pb.Request{{}}}, 0)) }()
 	waitUntil(t, func() bool { return admitted.Load() != nil })
 }
 
@@ -127,7 +128,7 @@ func TestWindowBoundsQueuedResponses(t *testing.T) {
 	for index := range requests {
 		requests[index] = newGet(0, "key")
 	}
-	admitted := w.admit(requests, 0)
+	admitted := w.admit(kv.RequestBatch{Messages: requests}, 0)
 	record := &pb.Record{Value: make([]byte, 1<<20)}
 	for range len(requests) - 3 {
 		admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{record}})

@@ -7,8 +7,8 @@ import "github.com/finchline/splitkv/internal/shard/replica"
 func (g *Gateway) attachAdvice(calls []replica.Call) {
 	advice, advisableCount := g.FanIn.GetRelayAdvice(), 0
 	for _, element := range calls {
-		if c := element.(*call); c.request.RelayAdviceId != 0 {
-			if advisableCount++; c.request.RelayAdviceId != advice.GetId() {
+		if c := element.(*call); c.RelayAdviceID != 0 {
+			if advisableCount++; c.RelayAdviceID != advice.GetId() {
 				c.advice = advice
 			}
 		}

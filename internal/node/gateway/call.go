@@ -33,18 +33,17 @@ type origin struct {
 // call implements replica.Call.
 type call struct {
 	*origin
-	request *pb.Request
+	kv.RequestHeader
+	// message is nil if write is flat. Otherwise write is nil until a leader on this node gets the call.
+	message *pb.Request
+	write   *kv.PreparedWrite
+	size    int
 	// routes and advice go out with the response.
 	routes []*pb.Route
 	advice *pb.RelayAdvice
 	// rejectionCount is how often another node has sent the call back while rejectedRoute was the newest.
 	rejectionCount int
 	rejectedRoute  *pb.Route
-	// These spare later tasks a look at the request.
-	write          *kv.PreparedWrite
-	writeRequestID uint64
-	size           int
-	remainingMs    uint32
 	// cost is the credit that the call takes. It is zero until the call joins a flow.
 	cost int32
 	// localForward is set while a leader on this node holds the call with credit.
@@ -71,14 +70,18 @@ func (c *call) detachFromBatch() *call {
 		return c
 	}
 	detached := *c
-	detached.request, detached.write, detached.isDetached = c.request.CloneVT(), nil, true
+	if detached.isDetached = true; c.message == nil {
+		detached.write = c.write.Detach()
+	} else {
+		detached.message, detached.write = c.message.CloneVT(), nil
+	}
 	return &detached
 }
 
 func (c *call) GetSize() int { return c.size }
 
 func (c *call) GetDeadline() admission.Deadline {
-	deadline := admission.NewDeadline(c.arrival, c.remainingMs)
+	deadline := admission.NewDeadline(c.arrival, c.RemainingMs)
 	deadline.IsForwarded, deadline.CreditWait = c.forwarder != 0, c.creditWait
 	return deadline
 }
@@ -96,17 +99,42 @@ func (c *call) DeferUnlessRoom() bool {
 // hasRoom assumes that a get is small, so that scans cannot take the memory that gets need.
 func (c *call) hasRoom() bool {
 	byteCount := 0
-	if c.request.Kind().ReadsRange {
+	if c.message != nil && c.message.Kind().ReadsRange {
 		byteCount = pb.MaxSnapshotReadBytes
 	}
-	return c.receiver == nil || c.receiver.HasRoom(c.request.Id, byteCount)
+	return c.receiver == nil || c.receiver.HasRoom(c.ID, byteCount)
 }
 
-func (c *call) Request() *pb.Request { return c.request }
+func (c *call) Request() *pb.Request {
+	if c.message != nil {
+		return c.message
+	}
+	request := c.NewRequest()
+	request.Txn = c.write.DecodeTxn()
+	return request
+}
+
+func (c *call) GetFirstKey() []byte {
+	if c.message == nil {
+		return c.write.GetFirstKey()
+	}
+	return c.message.FirstKey()
+}
+
+func (c *call) isWrite() bool { return c.message == nil || c.message.IsWrite() }
+
+func (c *call) isRelayed() bool { return c.NewRequest().IsRelayed() }
+
+func (c *call) computeCost() int {
+	if c.message == nil {
+		return credit.GetWriteCost(c.size)
+	}
+	return credit.GetCost(c.message, c.size)
+}
 
 func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
 
-func (c *call) SetWrite(write *kv.PreparedWrite) { c.write, c.writeRequestID = write, c.request.Id }
+func (c *call) SetWrite(write *kv.PreparedWrite) { c.write = write }
 
 func (c *call) Respond(response *pb.Response) {
 	c.returnLocalCredit(response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED)
@@ -117,16 +145,16 @@ func (c *call) Respond(response *pb.Response) {
 
 func (c *call) sendResponse(response *pb.Response) {
 	if response.SpreadReads && c.forwarder == 0 {
-		c.gateway.busyShards.MarkBusy(c.findRoute().GetShard().ShardID(), c.request, c.gateway.Runtime.Elapsed())
+		c.gateway.busyShards.MarkBusy(c.findRoute().GetShard().ShardID(), c.Request(), c.gateway.Runtime.Elapsed())
 	}
-	response.Id, response.Routes, response.RelayAdvice = c.request.Id, c.routes, c.advice
+	response.Id, response.Routes, response.RelayAdvice = c.ID, c.routes, c.advice
 	c.responder.Respond(response)
 }
 
 func (c *call) RespondApplied(version ids.Version) {
 	if responder, ok := c.responder.(AppliedResponder); ok && c.routes == nil && c.advice == nil {
 		c.returnLocalCredit(false)
-		responder.RespondApplied(c.writeRequestID, version)
+		responder.RespondApplied(c.ID, version)
 	} else {
 		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(version)})
 	}
@@ -141,9 +169,9 @@ func (c *call) Reroute() {
 // RerouteAsLarge moves the call to this node's flow of large writes, so that it holds no credit of small ones.
 func (c *call) RerouteAsLarge() {
 	c.size, c.isReclassified = max(c.size, admission.MinLargeWriteBytes), true
-	c.class, c.cost = admission.GetClass(c.request, c.size), int32(credit.GetCost(c.request, c.size))
+	c.class, c.cost = admission.GetClass(c.Request(), c.size), int32(c.computeCost())
 	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
-		collector.reportWait(c.request.Id)
+		collector.reportWait(c.ID)
 	}
 	c.Reroute()
 }
@@ -154,12 +182,12 @@ func (c *call) hasSenderCredit() bool { return c.forwarder != 0 && !c.isReclassi
 // checkSlowNode follows the call's departure from a leader on this node. Forwarding
 // a slow leader's backlog would send all of it through the slow node twice more.
 func (c *call) checkSlowNode() {
-	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
+	c.mustReturn = c.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
 }
 
 // fail ends a call that no leader answered, with the best known routes.
 func (c *call) fail(outcome pb.Outcome, failure *pb.Failure) {
-	if route := c.findRoute(); route != nil && c.request.Generation != 0 {
+	if route := c.findRoute(); route != nil && c.Generation != 0 {
 		c.routes = c.gateway.listRoutes(&routeLists{}, route, c)
 	}
 	c.Respond(&pb.Response{Outcome: outcome, Failure: failure})
@@ -169,9 +197,9 @@ func (c *call) findRoute() *pb.Route {
 	if c.isSystem {
 		return c.gateway.Routes.Get(ids.SystemShard)
 	}
-	route := c.gateway.Routes.Lookup(c.request.FirstKey())
+	route := c.gateway.Routes.Lookup(c.GetFirstKey())
 	// The client knows that `shard recover` has replaced the shard, whose retired voters may still form a majority.
-	if known := c.request.Generation; known != nodeselect.UnknownGeneration && known/ids.RecoveryEpochStride > route.GetShard().GetGeneration()/ids.RecoveryEpochStride {
+	if known := c.Generation; known != nodeselect.UnknownGeneration && known/ids.RecoveryEpochStride > route.GetShard().GetGeneration()/ids.RecoveryEpochStride {
 		return nil
 	}
 	return route

@@ -78,7 +78,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		switch c := element.(*call); {
 		case now > c.GetDeadline().GetExpiry():
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
-		case isIsolated && c.request.Generation != 0: // its client keeps routes, and can reach another member
+		case isIsolated && c.Generation != 0: // its client keeps routes, and can reach another member
 			c.fail(pb.Outcome_OUTCOME_REJECTED, isolated)
 		case now-c.arrival >= probeInterval && g.forwarder.isUnreachable(c, route):
 			c.fail(pb.Outcome_OUTCOME_REJECTED, unreachable)

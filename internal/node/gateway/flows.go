@@ -97,7 +97,7 @@ func (t *flowTable) admitCalls(f *flow, calls []replica.Call, now time.Duration)
 	for _, element := range calls {
 		// A backlog that moves to a new leader is no new demand.
 		if c := element.(*call); c.cost == 0 {
-			c.cost, f.offeredCount = int32(credit.GetCost(c.request, c.size)), f.offeredCount+1
+			c.cost, f.offeredCount = int32(c.computeCost()), f.offeredCount+1
 		}
 	}
 	for isDue := now >= f.nextSendTime && !f.hasBacklog(); isDue && len(calls) > 0 && f.window.GetFreeCost() > 0; {

@@ -40,7 +40,7 @@ func TestCreditReleasesOldestCallsAndReportsDemand(t *testing.T) {
 	f.grantPuts(first, 2)
 	second := f.takeMessage(1).Forward
 	require.Len(t, second.Requests, 2)
-	require.Equal(t, "b", string(second.Requests[0].FirstKey()))
+	require.Equal(t, "b", string(listRequests(second)[0].FirstKey()))
 	require.EqualValues(t, 2, second.InFlightCost)
 	require.EqualValues(t, 3, second.OfferedCount)
 	f.RunFor(5 * pollInterval)
@@ -50,7 +50,7 @@ func TestCreditReleasesOldestCallsAndReportsDemand(t *testing.T) {
 func TestFlowWithoutCreditDelaysNoOtherClassOrShard(t *testing.T) {
 	f, _ := newFixtureWithoutCredit(t)
 	f.submit(newPut(2, "b"), &pb.Request{Id: 3, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
-	require.NotNil(t, f.takeMessage(1).Forward.Requests[0].Get)
+	require.NotNil(t, listRequests(f.takeMessage(1).Forward)[0].Get)
 	f.Routes.Update(newRoute(uint64(ids.SystemShard), 1, 1, 1, "", ""))
 	f.ExecuteSystem(newPut(4, "a"), ResponderFunc(func(*pb.Response) {}))
 	require.True(t, f.takeMessage(1).Forward.System)
@@ -78,7 +78,7 @@ func TestCallsWithoutCreditFollowASplitAfterTheHoldTimeout(t *testing.T) {
 	f.Routes.Update(newRoute(4, 2, 3, 2, "m", ""))
 	f.NotifyChange()
 	require.Zero(t, f.takeMessage(2).Forward.OfferedCount, "a backlog is no new demand")
-	require.Equal(t, "z", string(f.takeMessage(3).Forward.Requests[0].FirstKey()))
+	require.Equal(t, "z", string(listRequests(f.takeMessage(3).Forward)[0].FirstKey()))
 }
 
 func TestRepeatedCallPassesCallsWithoutCredit(t *testing.T) {
@@ -91,7 +91,7 @@ func TestRepeatedCallPassesCallsWithoutCredit(t *testing.T) {
 	second := f.takeMessage(1)
 	f.RunFor(2 * pollInterval)
 	f.grantPuts(second, 1)
-	require.Equal(t, "a", string(f.takeMessage(1).Forward.Requests[0].FirstKey()))
+	require.Equal(t, "a", string(listRequests(f.takeMessage(1).Forward)[0].FirstKey()))
 }
 
 func TestNewLeaderGetsOnlyTheInitialCreditOfABacklog(t *testing.T) {

@@ -8,15 +8,14 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
-	"github.com/finchline/splitkv/internal/flow/credit"
 	"github.com/finchline/splitkv/internal/protocol/readspread"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 // shouldSpread reports whether this node chooses a voter for the call. A client that looks for the leader chooses by itself.
 func (c *call) shouldSpread(route *pb.Route) bool {
-	return c.gateway.busyShards.ShouldSpread(route.Shard.ShardID(), c.request, c.arrival) &&
-		c.follower == 0 && c.forwarder == 0 && c.rejectedRoute == nil && (c.request.Generation == 0 || c.request.IsRelayed())
+	return c.message != nil && c.gateway.busyShards.ShouldSpread(route.Shard.ShardID(), c.message, c.arrival) &&
+		c.follower == 0 && c.forwarder == 0 && c.rejectedRoute == nil && (c.Generation == 0 || c.isRelayed())
 }
 
 // isSpreadTo reports whether the follower on node should serve the call.
@@ -30,7 +29,7 @@ func (g *Gateway) submitFollowerReads(local *replica.Replica, route *pb.Route, c
 	var reads []replica.Call
 	calls = slices.DeleteFunc(calls, func(element replica.Call) bool {
 		c := element.(*call)
-		isSpread := c.request.ToFollower && c.follower == 0 && readspread.IsFollowerRead(c.request) || c.shouldSpread(route)
+		isSpread := c.message.GetToFollower() && c.follower == 0 && readspread.IsFollowerRead(c.message) || c.shouldSpread(route)
 		if isSpread {
 			c.follower, reads = g.Self, append(reads, c)
 		}
@@ -63,7 +62,7 @@ func (g *Gateway) forwardFollowerReads(route *pb.Route, calls []replica.Call) []
 			return false
 		}
 		target := slices.MinFunc(targets, func(a, b *readTarget) int { return cmp.Compare(a.cost, b.cost) })
-		if target.cost += credit.GetCost(c.request, c.size); uint64(target.node) == route.LeaderNodeId {
+		if target.cost += c.computeCost(); uint64(target.node) == route.LeaderNodeId {
 			return false
 		}
 		c.follower, target.calls = target.node, append(target.calls, c)

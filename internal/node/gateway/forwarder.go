@@ -185,9 +185,9 @@ func (g *Gateway) relayResponses(followed *pb.Route, calls []replica.Call, respo
 			rejected = append(rejected, c)
 			continue
 		}
-		if c.request.Generation != 0 {
+		if c.Generation != 0 {
 			// A relayed client need not know the leader.
-			if current := c.findRoute(); !c.request.IsRelayed() || c.request.Generation != current.Shard.Generation {
+			if current := c.findRoute(); !c.isRelayed() || c.Generation != current.Shard.Generation {
 				c.routes = g.listRoutes(&lists, current, c)
 				g.RedirectCount.Add(1)
 			}
@@ -262,7 +262,7 @@ func (f *forwarder) expire() {
 				continue
 			}
 			isLate := now-pending.time > silenceTimeout
-			if c := element.(*call); !isLate && c.request.IsWrite() {
+			if c := element.(*call); !isLate && c.isWrite() {
 				continue
 			} else if route := c.findRoute(); f.isMisdirected(pending, c, route, now) {
 				lostCalls = append(lostCalls, pending.takeCall(index))

@@ -31,7 +31,7 @@ func TestEachCallOfForwardFollowsItsOwnChild(t *testing.T) {
 	f.ReceiveReply(&peerpb.ForwardReply{Id: routeQueryID, Responses: []*pb.Response{{Routes: children}}})
 	second := f.takeMessage(2)
 	require.Len(t, second.Forward.Requests, 1)
-	require.Equal(t, "z", string(second.Forward.Requests[0].FirstKey()))
+	require.Equal(t, "z", string(listRequests(second.Forward)[0].FirstKey()))
 	f.answer(first, applied)
 	f.answer(second, applied)
 	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_APPLIED, 11: pb.Outcome_OUTCOME_APPLIED})
@@ -44,7 +44,7 @@ func TestSearchLeavesSilentMember(t *testing.T) {
 	f.takeMessage(2)
 	f.unreachable = nil
 	f.tickAfter(2 * silenceTimeout)
-	require.True(t, f.takeMessage(1).Forward.Requests[0].WriteID().InDoubt)
+	require.True(t, listRequests(f.takeMessage(1).Forward)[0].WriteID().InDoubt)
 }
 
 func TestReplyToProbeEndsSuspicionOfLeader(t *testing.T) {

@@ -27,6 +27,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/readspread"
 	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -105,53 +106,74 @@ func New(options Options) *Gateway {
 
 // Execute answers each of requests exactly once, within a few seconds.
 func (g *Gateway) Execute(requests []*pb.Request, responder Responder) {
-	g.FanIn.CountReceived(len(requests))
+	g.ExecuteBatch(kv.RequestBatch{Messages: requests}, responder)
+}
+
+// ExecuteBatch is Execute for requests in both forms.
+func (g *Gateway) ExecuteBatch(requests kv.RequestBatch, responder Responder) {
+	g.FanIn.CountReceived(requests.Len())
 	g.execute(requests, origin{responder: responder}, 0)
 }
 
 // ExecuteSystem is Execute on the system shard's keys.
 func (g *Gateway) ExecuteSystem(request *pb.Request, responder Responder) {
-	g.execute([]*pb.Request{request}, origin{responder: responder, isSystem: true}, 0)
+	g.execute(kv.RequestBatch{Messages: []*pb.Request{request}}, origin{responder: responder, isSystem: true}, 0)
 }
 
 // execute deducts transit from the requests' remaining time.
-func (g *Gateway) execute(requests []*pb.Request, source origin, transit time.Duration) {
+func (g *Gateway) execute(requests kv.RequestBatch, source origin, transit time.Duration) {
 	source.receiver, _ = source.responder.(BoundedResponder)
 	source.gateway, source.arrival = g, g.Runtime.Elapsed()
-	storage, calls := make([]call, len(requests)), make([]replica.Call, 0, len(requests))
-	for index, request := range requests {
+	storage, calls := make([]call, requests.Len()), make([]replica.Call, 0, requests.Len())
+	for index, flat := range requests.FlatWrites {
 		c := &storage[index]
-		c.origin, c.request = &source, request
-		if err := request.Validate(); err != nil {
-			c.Respond(&pb.Response{
-				Outcome: pb.Outcome_OUTCOME_REJECTED,
-				Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()},
-			})
+		c.origin, c.RequestHeader, c.write, c.size = &source, flat.RequestHeader, flat.Write, replica.EstimateSize(flat.Write)
+		if c.class = admission.GetWriteClass(c.size); c.deductTransit(transit) {
+			calls = append(calls, c)
+		}
+	}
+	for index, request := range requests.Messages {
+		c := &storage[len(requests.FlatWrites)+index]
+		c.origin, c.RequestHeader, c.message = &source, kv.NewRequestHeader(request), request
+		if g.answerWithoutShard(c) || !c.deductTransit(transit) {
 			continue
 		}
-		if kind := request.Kind(); kind.Feature != 0 {
-			if failure := g.CheckFeature(kind.Feature, "the request is a "+kind.Name); failure != nil {
-				c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
-				continue
-			}
-		}
-		if request.GetRoutes != nil {
-			c.routes = g.listRoutePage(request.GetRoutes)
-			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED})
-			continue
-		}
-		var isExpired bool
-		if request.RemainingMs, isExpired = admission.DeductTransit(request.RemainingMs, transit); isExpired {
-			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.ExpiredFailure})
-			continue
-		}
-		c.size, c.remainingMs = replica.EstimateSize(request), request.RemainingMs
+		c.size, request.RemainingMs = replica.EstimateSize(request), c.RemainingMs
 		c.class = admission.GetClass(request, c.size)
 		if !request.IsTxnStep() || !g.Transactions.LockWaiter.TakeStep(c.describeForLockWaiter()) {
 			calls = append(calls, c)
 		}
 	}
 	g.dispatch(calls)
+}
+
+// answerWithoutShard reports whether it has answered c, whose message is invalid or asks for routes.
+func (g *Gateway) answerWithoutShard(c *call) bool {
+	var failure *pb.Failure
+	if err := c.message.Validate(); err != nil {
+		failure = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
+	} else if kind := c.message.Kind(); kind.Feature != 0 {
+		failure = g.CheckFeature(kind.Feature, "the request is a "+kind.Name)
+	}
+	switch {
+	case failure != nil:
+		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+	case c.message.GetRoutes != nil:
+		c.routes = g.listRoutePage(c.message.GetRoutes)
+		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED})
+	default:
+		return false
+	}
+	return true
+}
+
+// deductTransit returns false if the call has expired, and has been answered.
+func (c *call) deductTransit(transit time.Duration) bool {
+	var isExpired bool
+	if c.RemainingMs, isExpired = admission.DeductTransit(c.RemainingMs, transit); isExpired {
+		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.ExpiredFailure})
+	}
+	return !isExpired
 }
 
 // NotifyChange retries the waiting requests, because a route or a leader has changed.
@@ -193,12 +215,16 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 		})
 		return
 	}
+	requests, err := decodeForwardedRequests(message)
+	if err != nil { // The sender takes the forward for lost.
+		return
+	}
 	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
 	transit := admission.MeasureTransit(ids.Timestamp(message.ClockMicros), ids.Timestamp(g.Runtime.Elapsed().Microseconds()))
 	if message.InFlightCost > 0 && len(message.Requests) > 0 {
-		collector.prepareGrant(message, transit)
+		collector.prepareGrant(message, len(requests.FlatWrites) > 0 || requests.Messages[0].IsWrite(), transit)
 	}
-	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
+	g.execute(requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.

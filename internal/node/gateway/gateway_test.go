@@ -99,7 +99,7 @@ func (f *fixture) takeMessage(node ids.NodeID) *peerpb.Message {
 // answer gives every request of message the same response.
 func (f *fixture) answer(message *peerpb.Message, response *pb.Response) {
 	reply := &peerpb.ForwardReply{Id: message.Forward.Id}
-	for _, request := range message.Forward.Requests {
+	for _, request := range listRequests(message.Forward) {
 		reply.Responses = append(reply.Responses, response.CloneVT())
 		reply.Responses[len(reply.Responses)-1].Id = request.Id
 	}
@@ -166,7 +166,7 @@ func TestLostReplyRepeatsReadsButNeverWrites(t *testing.T) {
 			test.loseReply(f)
 			second := f.takeMessage(test.nextNode)
 			require.Len(t, second.Forward.Requests, 1)
-			require.False(t, second.Forward.Requests[0].IsWrite())
+			require.False(t, listRequests(second.Forward)[0].IsWrite())
 			f.answer(write, applied) // too late
 			f.answer(read, applied)
 			f.answer(second, applied)
@@ -195,7 +195,7 @@ func TestForwardToDeposedLeaderEndsEarly(t *testing.T) {
 			f.takeMessage(1)
 			f.Routes.Update(route)
 			f.Tick()
-			require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get, "the read is repeated at once")
+			require.NotNil(t, listRequests(f.takeMessage(2).Forward)[0].Get, "the read is repeated at once")
 			require.Empty(t, f.responses)
 
 			f.RunFor(silenceTimeout)
@@ -226,8 +226,8 @@ func TestWriteWithIDLeavesSlowDeposedLeaderInDoubt(t *testing.T) {
 
 		second := f.takeMessage(2).Forward
 		require.Len(t, second.Requests, 1, "the write without an ID waits for its answer")
-		require.False(t, first.Requests[0].WriteID().InDoubt)
-		require.True(t, second.Requests[0].WriteID().InDoubt)
+		require.False(t, listRequests(first)[0].WriteID().InDoubt)
+		require.True(t, listRequests(second)[0].WriteID().InDoubt)
 		f.ReceiveReply(&peerpb.ForwardReply{Id: first.Id, Responses: []*pb.Response{{Outcome: pb.Outcome_OUTCOME_CONFLICT}}})
 		require.Empty(t, f.responses, "the first attempt's conflict was not logged")
 		f.ReceiveReply(&peerpb.ForwardReply{Id: second.Id, Responses: []*pb.Response{{Outcome: answer}}})
@@ -247,7 +247,7 @@ func TestWriteThatWasNeverSentIsRejected(t *testing.T) {
 
 func TestForwardedRequestIsSentBackNotOnward(t *testing.T) {
 	f := newFixture(t)
-	f.ReceiveForward(5, &peerpb.Forward{Id: 77, Requests: []*pb.Request{newPut(0, "a")}})
+	f.ReceiveForward(5, &peerpb.Forward{Id: 77, Requests: [][]byte{encodeRequest(newPut(0, "a"))}})
 	reply := f.takeMessage(5).ForwardReply
 	require.EqualValues(t, 77, reply.Id)
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, reply.Responses[0].Outcome)
@@ -307,7 +307,7 @@ func TestForwardCarriesRemainingTime(t *testing.T) {
 	require.EqualValues(t, 10, f.responses[0].Id)
 	f.unreachable = nil
 	forward := f.takeMessage(1).Forward
-	require.InDelta(t, 800, forward.Requests[0].RemainingMs, 25)
+	require.InDelta(t, 800, listRequests(forward)[0].RemainingMs, 25)
 
 	// The same forward arrives after it has waited in the network.
 	forward.ClockMicros = f.Runtime.Elapsed().Microseconds()
@@ -334,7 +334,7 @@ func TestRelayPassesAdviceOnAndAttachesOnlyNewerRoutes(t *testing.T) {
 	current.RelayAdviceId, stale.RelayAdviceId, stale.Generation = 7, 7, 9
 	f.submit(current, stale)
 	message := f.takeMessage(1)
-	require.EqualValues(t, 7, message.Forward.Requests[0].RelayAdviceId)
+	require.EqualValues(t, 7, listRequests(message.Forward)[0].RelayAdviceId)
 	f.answer(message, &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, RelayAdvice: &pb.RelayAdvice{Id: 8}})
 	require.EqualValues(t, 8, f.responses[0].RelayAdvice.Id)
 	require.Empty(t, f.responses[0].Routes)
@@ -377,7 +377,7 @@ func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f.Routes.Update(newRoute(2, 1, 2, 2, "", ""))
 	f.unreachable = []ids.NodeID{1}
 	f.NotifyPeerDown(1)
-	require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get)
+	require.NotNil(t, listRequests(f.takeMessage(2).Forward)[0].Get)
 	f.RunFor(300 * time.Millisecond)
 	require.EqualValues(t, 602, f.ForwardedCount.Load())
 }
@@ -389,4 +389,20 @@ func TestResponseDoesNotWaitForSlowRequestOfItsForward(t *testing.T) {
 		collector.Respond(&pb.Response{})
 		require.Len(t, f.takeMessage(5).ForwardReply.Responses, 1)
 	}
+}
+
+func listRequests(forward *peerpb.Forward) (requests []*pb.Request) {
+	for _, encoded := range forward.GetRequests() {
+		request := &pb.Request{}
+		if err := request.UnmarshalVTUnsafe(encoded); err != nil {
+			panic(err)
+		}
+		requests = append(requests, request)
+	}
+	return requests
+}
+
+func encodeRequest(request *pb.Request) []byte {
+	encoded, _ := request.MarshalVT() // cannot fail
+	return encoded
 }

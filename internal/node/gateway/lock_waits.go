@@ -13,7 +13,7 @@ import (
 // waitForLocks takes a response that names lock holders, and reports whether the call will get another.
 func (c *call) waitForLocks(locked *pb.Response) bool {
 	waiter := c.gateway.Transactions.LockWaiter
-	if !waiter.CanWait(c.request, c.responder) {
+	if !waiter.CanWait(c.Request(), c.responder) {
 		return false
 	}
 	waiter.AddLockedCall(c.detachFromBatch().describeForLockWaiter(), locked)
@@ -21,9 +21,9 @@ func (c *call) waitForLocks(locked *pb.Response) bool {
 }
 
 func (c *call) describeForLockWaiter() transactions.Call {
-	described := transactions.Call{Request: c.request, Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom}
+	described := transactions.Call{Request: c.Request(), Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom}
 	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
-		described.ReportWait = func() { collector.reportWait(c.request.Id) }
+		described.ReportWait = func() { collector.reportWait(c.ID) }
 	}
 	return described
 }

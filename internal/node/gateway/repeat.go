@@ -3,17 +3,23 @@ package gateway
 import pb "github.com/finchline/splitkv/api/splitkv/v1"
 
 // isRepeatable reports whether a second attempt of the call cannot apply it twice.
-func (c *call) isRepeatable() bool { return !c.request.IsWrite() || c.request.WriteID() != nil }
+func (c *call) isRepeatable() bool {
+	if c.message == nil {
+		_, sequence, _ := c.write.GetAttempt()
+		return sequence != 0
+	}
+	return !c.isWrite() || c.message.WriteID() != nil
+}
 
 // prepareRepeat follows the loss of a repeatable call's forward, which may still apply. So a write obeys
 // the rules of a client's retry: its next attempts are in doubt, and it ends with a logged result or as unknown.
 func (c *call) prepareRepeat() {
-	if !c.request.IsWrite() {
+	if !c.isWrite() {
 		return
 	}
-	// The lost forward may still be in a send queue, which reads the request.
-	c.request = c.request.CloneVT()
-	c.request.WriteID().InDoubt = true
+	// The call's sender may still read its message.
+	c.message, c.write = c.Request().CloneVT(), nil
+	c.message.WriteID().InDoubt = true
 	source := *c.origin
 	source.responder = inDoubtResponder{c.responder}
 	c.origin = &source

@@ -99,16 +99,16 @@ func (c *replyCollector) flushLocked() {
 }
 
 // prepareGrant takes a forward with credit, and reports its sender's backlog to the shard.
-func (c *replyCollector) prepareGrant(message *peerpb.Forward, transit time.Duration) {
-	shard, first := ids.ShardID(message.ShardId), message.Requests[0]
+func (c *replyCollector) prepareGrant(message *peerpb.Forward, isWrite bool, transit time.Duration) {
+	shard := ids.ShardID(message.ShardId)
 	if c.local = c.gateway.GetReplica(shard); c.local == nil {
 		return
 	}
 	c.local.CountWithheld(int(message.OfferedCount) - len(message.Requests))
-	c.arrival, c.isWrite = c.gateway.Runtime.Elapsed(), first.IsWrite()
+	c.arrival, c.isWrite = c.gateway.Runtime.Elapsed(), isWrite
 	c.sample = credit.Sample{
 		Source: credit.Source{Sender: c.to, Shard: shard}, InFlightCost: int(message.InFlightCost), Transit: transit,
-		SenderWait: time.Duration(message.WaitMs) * time.Millisecond, Timeout: time.Duration(first.RemainingMs) * time.Millisecond,
+		SenderWait: time.Duration(message.WaitMs) * time.Millisecond, Timeout: readTimeout(message.Requests[0]),
 	}
 }
 

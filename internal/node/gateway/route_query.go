@@ -44,7 +44,8 @@ func (g *Gateway) queryRoute(late routeQuery) {
 // requestRoutes asks node for its routes in the range of shard.
 func (g *Gateway) requestRoutes(node ids.NodeID, shard *pb.Shard) {
 	query := &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: shard.Start, End: shard.End, Limit: maxQueriedRouteCount}}
-	g.Send(node, &peerpb.Message{Forward: &peerpb.Forward{Id: routeQueryID, Requests: []*pb.Request{query}}})
+	encoded, _ := query.MarshalVT() // cannot fail
+	g.Send(node, &peerpb.Message{Forward: &peerpb.Forward{Id: routeQueryID, Requests: [][]byte{encoded}}})
 }
 
 func (g *Gateway) receiveRoutes(responses []*pb.Response) {

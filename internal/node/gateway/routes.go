@@ -26,7 +26,7 @@ func (g *Gateway) attachRoutes(route *pb.Route, calls []replica.Call) {
 	var informed *origin
 	for _, element := range calls {
 		c := element.(*call)
-		if c.request.Generation == 0 || c.request.Generation == route.Shard.Generation {
+		if c.Generation == 0 || c.Generation == route.Shard.Generation {
 			continue
 		}
 		// A forwarding node learns the siblings from any one response.
@@ -55,7 +55,7 @@ func (g *Gateway) listRoutes(lists *routeLists, route *pb.Route, c *call) []*pb.
 			lists.creation = local.View().Split
 		}
 	}
-	if c.request.Generation > lists.creation.GetParentGeneration() {
+	if c.Generation > lists.creation.GetParentGeneration() {
 		return lists.single
 	}
 	if lists.withSiblings == nil {

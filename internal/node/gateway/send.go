@@ -68,33 +68,17 @@ func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batc
 	if node == f.gateway.Self {
 		return f.submitBatches(route, batches)
 	}
-	// A generation that matches nothing asks for the route in the response.
-	generation := uint64(math.MaxUint64)
-	if uint64(node) == route.LeaderNodeId {
-		generation = route.Shard.Generation
-	}
 	now := f.gateway.Runtime.Elapsed()
 	for _, next := range batches {
-		count, size := len(next.calls), 0
+		requests, size := encodeForwardedRequests(node, route, next.calls, now)
 		message := &peerpb.Forward{
-			System: route.Shard.ShardID() == ids.SystemShard, Requests: make([]*pb.Request, count),
+			System: route.Shard.ShardID() == ids.SystemShard, Requests: requests,
 			ShardId: route.Shard.Id, InFlightCost: uint32(next.inFlightCost), OfferedCount: uint32(next.offeredCount),
 			WaitMs: uint32((now - next.calls[0].(*call).arrival).Milliseconds()),
 		}
-		copies := make([]pb.Request, count)
-		for index, c := range next.calls {
-			request, copied := c.Request(), &copies[index]
-			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
-			copied.RemainingMs = c.GetDeadline().GetRemainingMs(now)
-			copied.CopyOperation(request)
-			if copied.ToFollower = c.(*call).isSpreadTo(node); copied.ToFollower {
-				copied.Generation = route.Shard.Generation
-			}
-			message.Requests[index], size = copied, size+copied.SizeVT()
-		}
-		pending := &forward{batch: next, node: node, route: route, remaining: count, memoryBytes: size + count*admission.RequestOverheadBytes}
+		pending := &forward{batch: next, node: node, route: route, remaining: len(requests), memoryBytes: size + len(requests)*admission.RequestOverheadBytes}
 		if f.send(pending, message) {
-			f.gateway.ForwardedCount.Add(int64(count))
+			f.gateway.ForwardedCount.Add(int64(len(requests)))
 		} else {
 			unsent = append(unsent, next.calls...)
 		}

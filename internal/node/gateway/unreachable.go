@@ -59,7 +59,7 @@ func (r *reachabilityCheck) measureSilence(node ids.NodeID) time.Duration {
 
 // isUnreachable reports whether c should return to its client, because its leader or every member of its shard is silent.
 func (r *reachabilityCheck) isUnreachable(c *call, route *pb.Route) bool {
-	if c.request.Generation == 0 || c.forwarder != 0 || r.now-c.arrival < probeInterval {
+	if c.Generation == 0 || c.forwarder != 0 || r.now-c.arrival < probeInterval {
 		return false
 	}
 	const noOtherMember = time.Duration(math.MaxInt64)
@@ -116,7 +116,7 @@ func (f *forwarder) failUnreachableCalls() {
 		}
 	})
 	for _, c := range failed {
-		if c.request.IsWrite() {
+		if c.isWrite() {
 			c.fail(pb.Outcome_OUTCOME_UNKNOWN, unreachable)
 		} else {
 			c.fail(pb.Outcome_OUTCOME_REJECTED, unreachable)

@@ -23,7 +23,7 @@ func TestWaitingRequestDoesNotRetainItsBatch(t *testing.T) {
 
 	f.unreachable = nil
 	message := f.takeMessage(1)
-	require.Equal(t, "seat", string(message.Forward.Requests[0].FirstKey()))
+	require.Equal(t, "seat", string(listRequests(message.Forward)[0].FirstKey()))
 	f.answer(message, applied)
 	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_APPLIED})
 }

@@ -2292,8 +2292,8 @@ type Forward struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Whether requests address the system shard.
 	System bool `protobuf:"varint,2,opt,name=system,proto3" json:"system,omitempty"`
-	// Each request's ID is its position here.
-	Requests []*v1.Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Each is an encoded splitkv.v1.Request, whose ID is its index here.
+	Requests [][]byte `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Set in place of requests.
 	Command *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// The clock_micros of the receiver's last ForwardReply, plus the time since it arrived.
@@ -2311,7 +2311,9 @@ type Forward struct {
 	// The number of requests that have joined the flow since its last forward, sent or not.
 	OfferedCount uint32 `protobuf:"varint,32,opt,name=offered_count,json=offeredCount,proto3" json:"offered_count,omitempty"`
 	// How long the first of requests has waited in the sender.
-	WaitMs        uint32 `protobuf:"varint,33,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,33,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Not sent: the receiver sets it to the size of the buffer that requests alias.
+	FrameBytes    uint32 `protobuf:"varint,180,opt,name=frame_bytes,json=frameBytes,proto3" json:"frame_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,7 +2362,7 @@ func (x *Forward) GetSystem() bool {
 	return false
 }
 
-func (x *Forward) GetRequests() []*v1.Request {
+func (x *Forward) GetRequests() [][]byte {
 	if x != nil {
 		return x.Requests
 	}
@@ -2426,6 +2428,13 @@ func (x *Forward) GetOfferedCount() uint32 {
 func (x *Forward) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Forward) GetFrameBytes() uint32 {
+	if x != nil {
+		return x.FrameBytes
 	}
 	return 0
 }
@@ -3874,11 +3883,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\x05 \x01(\rR\tageMicros\x120\n" +
 	"\x14message_delay_micros\x18\x06 \x01(\rR\x12messageDelayMicros\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\"\xbe\x03\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"\xcb\x03\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
-	"\brequests\x18\x03 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x122\n" +
+	"\x06system\x18\x02 \x01(\bR\x06system\x12\x1a\n" +
+	"\brequests\x18\x03 \x03(\fR\brequests\x122\n" +
 	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12!\n" +
 	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\x123\n" +
 	"\x05probe\x18\x06 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12*\n" +
@@ -3887,7 +3896,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bshard_id\x18\x1e \x01(\x04R\ashardId\x12$\n" +
 	"\x0ein_flight_cost\x18\x1f \x01(\rR\finFlightCost\x12#\n" +
 	"\roffered_count\x18  \x01(\rR\fofferedCount\x12\x17\n" +
-	"\await_ms\x18! \x01(\rR\x06waitMs\"\x9b\x02\n" +
+	"\await_ms\x18! \x01(\rR\x06waitMs\x12 \n" +
+	"\vframe_bytes\x18\xb4\x01 \x01(\rR\n" +
+	"frameBytes\"\x9b\x02\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
@@ -4072,13 +4083,12 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*WatchReply)(nil),            // 43: splitkv.peer.v1.WatchReply
 	(*v1.SplitProgress)(nil),      // 44: splitkv.v1.SplitProgress
 	(*v1.Shard)(nil),              // 45: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 46: splitkv.v1.Request
-	(*v1.Response)(nil),           // 47: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 48: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 49: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 50: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 51: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 52: splitkv.v1.GetNodeResponse
+	(*v1.Response)(nil),           // 46: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 47: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 48: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 49: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 50: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 51: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	6,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -4118,34 +4128,33 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 34: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
 	25, // 35: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
 	26, // 36: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	46, // 37: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	30, // 38: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	29, // 39: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	47, // 40: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	33, // 41: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	29, // 42: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	31, // 43: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	48, // 44: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	32, // 45: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	49, // 46: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	50, // 47: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	51, // 48: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	52, // 49: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	35, // 50: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	38, // 51: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	38, // 52: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	39, // 53: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	0,  // 54: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
-	45, // 55: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	37, // 56: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	2,  // 57: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	50, // 58: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	41, // 59: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	30, // 37: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	29, // 38: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	46, // 39: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	33, // 40: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	29, // 41: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	31, // 42: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	47, // 43: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	32, // 44: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	48, // 45: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	49, // 46: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	50, // 47: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	51, // 48: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	35, // 49: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	38, // 50: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	38, // 51: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	39, // 52: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	0,  // 53: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
+	45, // 54: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	37, // 55: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	2,  // 56: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	49, // 57: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	41, // 58: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

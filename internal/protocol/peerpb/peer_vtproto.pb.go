@@ -649,14 +649,13 @@ func (m *Forward) CloneVT() *Forward {
 	r.InFlightCost = m.InFlightCost
 	r.OfferedCount = m.OfferedCount
 	r.WaitMs = m.WaitMs
+	r.FrameBytes = m.FrameBytes
 	if rhs := m.Requests; rhs != nil {
-		tmpContainer := make([]*v1.Request, len(rhs))
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.Request }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*v1.Request)
-			}
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
 		r.Requests = tmpContainer
 	}
@@ -2045,20 +2044,8 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	}
 	for i, vx := range this.Requests {
 		vy := that.Requests[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &v1.Request{}
-			}
-			if q == nil {
-				q = &v1.Request{}
-			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.Request) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
-				return false
-			}
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if !this.Command.EqualVT(that.Command) {
@@ -2086,6 +2073,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if this.WaitMs != that.WaitMs {
+		return false
+	}
+	if this.FrameBytes != that.FrameBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4803,6 +4793,13 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FrameBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameBytes))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
 		i--
@@ -4878,24 +4875,9 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Requests[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Requests[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
+			i -= len(m.Requests[iNdEx])
+			copy(dAtA[i:], m.Requests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Requests[iNdEx])))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -6921,14 +6903,8 @@ func (m *Forward) SizeVT() (n int) {
 		n += 2
 	}
 	if len(m.Requests) > 0 {
-		for _, e := range m.Requests {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+		for _, b := range m.Requests {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6960,6 +6936,9 @@ func (m *Forward) SizeVT() (n int) {
 	}
 	if m.WaitMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
+	}
+	if m.FrameBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12133,7 +12112,7 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12143,33 +12122,23 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Requests = append(m.Requests, &v1.Request{})
-			if unmarshal, ok := interface{}(m.Requests[len(m.Requests)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Requests[len(m.Requests)-1]); err != nil {
-					return err
-				}
-			}
+			m.Requests = append(m.Requests, make([]byte, postIndex-iNdEx))
+			copy(m.Requests[len(m.Requests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
@@ -12374,6 +12343,25 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameBytes", wireType)
+			}
+			m.FrameBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19820,7 +19808,7 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19830,33 +19818,22 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Requests = append(m.Requests, &v1.Request{})
-			if unmarshal, ok := interface{}(m.Requests[len(m.Requests)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Requests[len(m.Requests)-1]); err != nil {
-					return err
-				}
-			}
+			m.Requests = append(m.Requests, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
@@ -20061,6 +20038,25 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameBytes", wireType)
+			}
+			m.FrameBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/slab"
 )
 
 func encodeHolds(t testing.TB, count int, others ...*pb.Request) []byte {
@@ -24,6 +25,22 @@ func encodeHolds(t testing.TB, count int, others ...*pb.Request) []byte {
 	return data
 }
 
+var testDecoders slab.Pool[RequestDecoder]
+
+func decodeRequests(batch *pb.RequestBatch, data []byte) error {
+	lease := testDecoders.Acquire(len(data))
+	defer testDecoders.Release(lease)
+	return lease.Slabs.decodeBatch(batch, data)
+}
+
+func (d *RequestDecoder) decodeBatch(batch *pb.RequestBatch, data []byte) error {
+	return DecodeRepeatedField(batch, data, BatchRequestsField, func(encoded []byte) error {
+		request, err := d.DecodeRequest(encoded)
+		batch.Requests = append(batch.Requests, request)
+		return err
+	})
+}
+
 func FuzzDecodeRequests(f *testing.F) {
 	f.Add(encodeHolds(f, 2, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{{1}, {2}}}}, &pb.Request{Scan: &pb.ScanRequest{}}))
 	f.Add(encodeHolds(f, 40))
@@ -31,7 +48,7 @@ func FuzzDecodeRequests(f *testing.F) {
 	f.Add([]byte{0x0a, 8, 0x12, 2, 0x12, 0, 0x12, 2, 0x12, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected, actual pb.RequestBatch
-		expectedErr, err := expected.UnmarshalVTUnsafe(data), DecodeRequests(&actual, data)
+		expectedErr, err := expected.UnmarshalVTUnsafe(data), decodeRequests(&actual, data)
 		if err == nil {
 			require.NoError(t, expectedErr)
 			require.True(t, expected.EqualVT(&actual))
@@ -72,7 +89,7 @@ func TestMalformedFieldHidesNoElements(t *testing.T) {
 
 func TestDecodingSharesAllocations(t *testing.T) {
 	const holdCount = 320
-	data, decoder, batch := encodeHolds(t, 1), &requestDecoder{}, &pb.RequestBatch{}
+	data, decoder, batch := encodeHolds(t, 1), &RequestDecoder{}, &pb.RequestBatch{}
 	require.Less(t, testing.AllocsPerRun(3, func() {
 		for range holdCount {
 			batch.Requests = batch.Requests[:0]
@@ -82,22 +99,22 @@ func TestDecodingSharesAllocations(t *testing.T) {
 }
 
 func TestRequestRetainsBoundedBytesOfOtherBatches(t *testing.T) {
-	const valueBytes = maxSharedBatchBytes / 4
+	const valueBytes = slab.MaxSharedBytes / 4
 	large := &pb.Request{Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Value: make([]byte, valueBytes)}}}}
 	var waiting pb.RequestBatch
 	var buffers []weak.Pointer[byte]
 	for range 10 {
-		require.NoError(t, DecodeRequests(&waiting, encodeHolds(t, 1)))
+		require.NoError(t, decodeRequests(&waiting, encodeHolds(t, 1)))
 		for range 100 {
 			data := encodeHolds(t, 0, large)
-			require.NoError(t, DecodeRequests(new(pb.RequestBatch), data))
+			require.NoError(t, decodeRequests(new(pb.RequestBatch), data))
 			buffers = append(buffers, weak.Make(&data[0]))
 		}
 	}
 	runtime.GC()
 	runtime.GC() // A sync.Pool keeps its values for two collections.
 	retained := slices.DeleteFunc(buffers, func(buffer weak.Pointer[byte]) bool { return buffer.Value() == nil })
-	require.LessOrEqual(t, len(retained)*valueBytes, len(waiting.Requests)*maxSharedBatchBytes)
+	require.LessOrEqual(t, len(retained)*valueBytes, len(waiting.Requests)*slab.MaxSharedBytes)
 	runtime.KeepAlive(waiting.Requests)
 }
 
@@ -105,7 +122,7 @@ func BenchmarkDecodeRequests(b *testing.B) {
 	const holdCount = 16
 	data, batch := encodeHolds(b, holdCount), &pb.RequestBatch{}
 	for name, decode := range map[string]func(*pb.RequestBatch, []byte) error{
-		"generated": (*pb.RequestBatch).UnmarshalVTUnsafe, "slabs": DecodeRequests,
+		"generated": (*pb.RequestBatch).UnmarshalVTUnsafe, "slabs": decodeRequests,
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"sync"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -16,21 +14,20 @@ const (
 	minSlabResponseBytes = 8 << 10
 )
 
-var responseSlabs = sync.Pool{New: func() any { return new(sharedSlabs[slab.Slab[pb.Response]]) }}
+var responseSlabs slab.Pool[slab.Slab[pb.Response]]
 
 // ResponseDecoder is a ResponseBatch that decodes with fewer allocations.
 type ResponseDecoder struct{ pb.ResponseBatch }
 
 // UnmarshalVTUnsafe implements Message.
 func (d *ResponseDecoder) UnmarshalVTUnsafe(data []byte) error {
-	if len(data) > maxSharedBatchBytes {
+	if len(data) > slab.MaxSharedBytes {
 		return DecodeRepeatedField(&d.ResponseBatch, data, batchResponsesField, d.decodeLargeResponse)
 	}
-	shared := responseSlabs.Get().(*sharedSlabs[slab.Slab[pb.Response]])
-	defer responseSlabs.Put(shared)
-	responses := shared.getSlabs(len(data))
+	lease := responseSlabs.Acquire(len(data))
+	defer responseSlabs.Release(lease)
 	return decodeFields(&d.ResponseBatch, data, 1<<batchResponsesField, func(_ protowire.Number, content []byte) error {
-		response := responses.New()
+		response := lease.Slabs.New()
 		d.Responses = append(d.Responses, response)
 		return response.UnmarshalVTUnsafe(content)
 	})

@@ -26,7 +26,12 @@ func (r *frameReader) readBatch(batch *peerpb.MessageBatch) error {
 		return buffer
 	})
 	if err == nil {
-		err = rpc.DecodePeerMessages(batch, payload)
+		err = batch.UnmarshalVTUnsafe(payload)
+	}
+	for _, message := range batch.Messages {
+		if message.Forward != nil {
+			message.Forward.FrameBytes = uint32(max(len(buffer), len(payload)))
+		}
 	}
 	if len(buffer) > len(r.reusable) && !slices.ContainsFunc(batch.Messages, isRetained) {
 		r.reusable = buffer

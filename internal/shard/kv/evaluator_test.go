@@ -179,7 +179,7 @@ func TestPipelinedCountersMatchSerialExecution(t *testing.T) {
 				write := fetches[position].write
 				fetches = slices.Delete(fetches, position, position+1)
 				mutation, response := write.mutations[0], s.evaluate(write)
-				if sum := expected[string(mutation.key)] + mutation.increment.delta; sum < 0 {
+				if sum := expected[string(mutation.key)] + mutation.delta; sum < 0 {
 					require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, response.Outcome)
 				} else {
 					expected[string(mutation.key)] = sum

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // PreparedWrite is a valid write request in the form that fetches and evaluation read. It is immutable.
@@ -20,6 +21,8 @@ type PreparedWrite struct {
 	request *pb.Request
 	// phase is nil unless the write is part of a coordinated transaction.
 	phase *pb.TxnPhase
+	// encodedTxn is nil unless the write is that of a FlatWrite.
+	encodedTxn []byte
 }
 
 type writeID struct {
@@ -48,16 +51,12 @@ type condition struct {
 
 type mutation struct {
 	hashedKey
-	kind  pb.Mutation_Kind
 	ttlMs uint64
 	value []byte
-	// increment is nil for every other kind.
-	increment *increment
-}
-
-type increment struct {
-	delta    int64
-	min, max *int64
+	kind  pb.Mutation_Kind
+	// The rest is that of an increment.
+	hasMin, hasMax  bool
+	delta, min, max int64
 }
 
 // Preparer allocates the PreparedWrites of one batch together. Its zero value is ready.
@@ -112,23 +111,37 @@ func newWriteID(id *pb.WriteID) writeID {
 func (w *PreparedWrite) copyOperations(txn *pb.TxnRequest) {
 	for index, source := range txn.Mutations {
 		m := &w.mutations[index]
-		m.hashedKey, m.kind, m.ttlMs, m.value = hashKey(source.Key), source.Kind, source.TtlMs, source.Value
-		if m.kind == pb.Mutation_KIND_INCREMENT {
-			m.increment = &increment{source.Delta, source.Min, source.Max}
-		}
+		m.key, m.kind, m.ttlMs, m.value, m.delta = source.Key, source.Kind, source.TtlMs, source.Value, source.Delta
+		m.min, m.hasMin, m.max, m.hasMax = source.GetMin(), source.Min != nil, source.GetMax(), source.Max != nil
 	}
 	for index, source := range txn.Conditions {
 		c := &w.conditions[index]
-		c.kind, c.version, c.value = source.Kind, ids.Version(source.Version), source.Value
+		c.key, c.kind, c.version, c.value = source.Key, source.Kind, ids.Version(source.Version), source.Value
+	}
+	hashOperations(w.conditions, w.mutations)
+}
+
+func hashOperations(conditions []condition, mutations []mutation) {
+	for index := range mutations {
+		mutations[index].hash = hashKey(mutations[index].key).hash
+	}
+	for index := range conditions {
 		// A condition usually tests the key that is written. Later tasks then load only one copy of it.
-		if len(w.mutations) > 0 {
-			c.hashedKey = w.mutations[min(index, len(w.mutations)-1)].hashedKey
-		}
-		if !bytes.Equal(c.key, source.Key) {
-			c.hashedKey = hashKey(source.Key)
+		if c, other := &conditions[index], min(index, len(mutations)-1); other >= 0 && bytes.Equal(c.key, mutations[other].key) {
+			c.hashedKey = mutations[other].hashedKey
+		} else {
+			c.hashedKey = hashKey(c.key)
 		}
 	}
 }
 
 // GetSentTime returns the sent_micros of the write's ID, or zero.
 func (w *PreparedWrite) GetSentTime() ids.Timestamp { return w.id.sentTime }
+
+// GetDeletedRange is pb.Request.GetDeletedRange.
+func (w *PreparedWrite) GetDeletedRange() (_ keys.Range, deletesRange bool) {
+	if w.request == nil {
+		return keys.Range{}, false
+	}
+	return w.request.GetDeletedRange()
+}

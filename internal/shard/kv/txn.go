@@ -118,10 +118,9 @@ func (m *mutation) modifyRecord(current record, next *record, response *pb.Respo
 	if !isCounter {
 		return false
 	}
-	step := m.increment
-	sum := counter + step.delta
-	overflowed := (sum < counter) != (step.delta < 0)
-	if overflowed || step.min != nil && sum < *step.min || step.max != nil && sum > *step.max {
+	sum := counter + m.delta
+	overflowed := (sum < counter) != (m.delta < 0)
+	if overflowed || m.hasMin && sum < m.min || m.hasMax && sum > m.max {
 		return false
 	}
 	next.value = strconv.AppendInt(nil, sum, 10)

@@ -101,7 +101,7 @@ func (e *Evaluator) stagePhase(write *Write, response *pb.Response) (reservation
 			counters[0] += e.txns.SumReservations(lock.Key)
 			lock.Value = strconv.AppendInt(nil, counters[0], 10)
 		}
-		if write.mutations[index].increment != nil {
+		if write.mutations[index].kind == pb.Mutation_KIND_INCREMENT {
 			counters = counters[1:]
 		}
 	}
@@ -120,11 +120,17 @@ func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statep
 		if m.readsRecord() {
 			operandIndex++
 		}
-		if m.increment == nil || m.increment.min == nil && m.increment.max == nil || m.ttlMs != 0 || write.countOperations(m.hashedKey) > 1 {
+		if !m.hasMin && !m.hasMax || m.ttlMs != 0 || write.countOperations(m.hashedKey) > 1 {
 			continue
 		}
 		current := e.getRecord(m.hashedKey, &write.operands[operandIndex])
-		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.increment.delta, Min: m.increment.min, Max: m.increment.max}
+		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.delta}
+		if m.hasMin {
+			lock.Min = new(m.min)
+		}
+		if m.hasMax {
+			lock.Max = new(m.max)
+		}
 		if value, isCounter := current.parseCounter(); isCounter && current.expiry == 0 && e.txns.CanReserve(lock, value) {
 			if reservations == nil {
 				reservations = map[int]*statepb.TxnLock{}

@@ -24,7 +24,7 @@ var (
 
 // EstimateSize approximates what a write adds to an entry, apart from stored
 // values, or the memory of a read's keys.
-func EstimateSize(request *pb.Request) int {
+func EstimateSize(request interface{ EstimateBytes() int }) int {
 	const resultBytes = 48
 	return resultBytes + request.EstimateBytes()
 }

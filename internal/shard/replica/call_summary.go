@@ -1,6 +1,7 @@
 package replica
 
 import (
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -17,13 +18,13 @@ type callSummary struct {
 func summarizeCalls(calls []Call) []callSummary {
 	summaries := make([]callSummary, len(calls))
 	for index, call := range calls {
+		if write := call.GetWrite(); write.IsFlat() {
+			summaries[index] = summarizeWrite(write.SummarizeWork())
+			continue
+		}
 		request := call.Request()
 		if kind := request.Kind(); kind.IsWrite {
-			work := request.SummarizeWork()
-			summaries[index] = callSummary{
-				cost:    int32(signals.GetWriteCost(work)),
-				isWrite: true, setsTTL: work.SetsTTL, readsRecord: work.ReadsRecord, onlyDeletes: work.OnlyDeletes,
-			}
+			summaries[index] = summarizeWrite(request.SummarizeWork())
 		} else if !kind.ReadsRange {
 			summaries[index].cost = int32(signals.GetRequestCost(request, 0))
 		}
@@ -31,17 +32,24 @@ func summarizeCalls(calls []Call) []callSummary {
 	return summaries
 }
 
+func summarizeWrite(work pb.WorkSummary) callSummary {
+	return callSummary{
+		cost: int32(signals.GetWriteCost(work)), isWrite: true, setsTTL: work.SetsTTL, readsRecord: work.ReadsRecord, onlyDeletes: work.OnlyDeletes,
+	}
+}
+
 // prepareWrites runs on the submitter's task for the same reason.
 func prepareWrites(calls []Call) {
 	var preparer kv.Preparer
+	isUnprepared := func(call Call) bool { return !call.GetWrite().IsFlat() && call.Request().IsWrite() }
 	for _, call := range calls {
-		if request := call.Request(); request.IsWrite() {
-			preparer.ReserveWrite(request)
+		if isUnprepared(call) {
+			preparer.ReserveWrite(call.Request())
 		}
 	}
 	for _, call := range calls {
-		if request := call.Request(); request.IsWrite() {
-			call.SetWrite(preparer.PrepareWrite(request))
+		if isUnprepared(call) {
+			call.SetWrite(preparer.PrepareWrite(call.Request()))
 		}
 	}
 }

@@ -151,7 +151,7 @@ func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (b
 	}
 	applied := &x.leader.replica.applied
 	for index, call := range calls {
-		requested, deletesRange := call.Request().GetDeletedRange()
+		requested, deletesRange := call.GetWrite().GetDeletedRange()
 		if !deletesRange || !slices.ContainsFunc(watched, requested.Overlaps) {
 			continue
 		}

@@ -124,9 +124,10 @@ func (s *Shared) IsDiskContended() bool {
 type Call interface {
 	// Its GetSize is at least the EstimateSize of its request.
 	admission.Item
-	// Request is valid, and its first key is in the shard's range.
+	// Request is valid, and its first key is in the shard's range. For a flat write, each call decodes it again.
 	Request() *pb.Request
-	// SetWrite stores what GetWrite returns.
+	GetFirstKey() []byte
+	// SetWrite stores what GetWrite returns. A flat write has that from the start.
 	SetWrite(*kv.PreparedWrite)
 	GetWrite() *kv.PreparedWrite
 	Respond(*pb.Response)

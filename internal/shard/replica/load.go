@@ -81,7 +81,7 @@ func (m *loadMonitor) countArrival(call Call, cost int) {
 	m.window.arrivalCount++
 	m.window.observedCost += cost
 	if !m.sampler.SkipRequest(cost) {
-		m.sampler.Observe(call.Request().FirstKey(), cost, m.leader.now)
+		m.sampler.Observe(call.GetFirstKey(), cost, m.leader.now)
 	}
 }
 

@@ -37,7 +37,7 @@ type writePipeline struct {
 }
 
 func (w *writePipeline) admit(call Call) {
-	if failure := w.queue.Push(call); failure != nil && call.Request().Kind().BypassesAdmission {
+	if failure := w.queue.Push(call); failure != nil && !call.GetWrite().IsFlat() && call.Request().Kind().BypassesAdmission {
 		w.queue.Requeue([]Call{call})
 	} else if failure != nil {
 		w.leader.rejectExcess(failure, call)
