@@ -30,6 +30,9 @@ const (
 	// FeatureEntryChecksums allows the checksum in a shard's applied state. Every node then compares checksums.
 	FeatureEntryChecksums = Feature(ClusterVersion3)
 
+	// FeatureConditionResults allows a retry result that names a conflict by the index of its condition.
+	FeatureConditionResults = Feature(ClusterVersion3)
+
 	// FeatureUrgentMoves allows a descriptor to mark a learner as urgent.
 	FeatureUrgentMoves = Feature(ClusterVersion3)
 

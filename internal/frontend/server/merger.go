@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
@@ -33,9 +32,9 @@ func (m mergedSenders) Respond(response *pb.Response) {
 	sender.responder.Respond(response)
 }
 
-// RespondApplied implements gateway.AppliedResponder.
-func (m mergedSenders) RespondApplied(index uint64, version ids.Version) {
-	m[index].responder.finishRequest(newAppliedResponse(m[index].requestID, version), false)
+// RespondPlain implements gateway.PlainResponder.
+func (m mergedSenders) RespondPlain(index uint64, plain kv.PlainResponse) {
+	m[index].responder.finishRequest(newPlainResponse(m[index].requestID, plain), false)
 }
 
 // HasRoom implements gateway.BoundedResponder.

@@ -11,8 +11,8 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/histogram"
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // The limits of one stream.
@@ -58,12 +58,11 @@ type window struct {
 	closed bool
 }
 
-// queuedResponse has a requestID and a version in place of the response of most
-// writes, which would take four cache lines from the responder's core to the writer's.
+// queuedResponse has requestID and plain if response is nil.
 type queuedResponse struct {
 	response          *pb.Response
 	requestID         uint64
-	version           ids.Version
+	plain             kv.PlainResponse
 	size, memoryBytes int
 }
 
@@ -72,9 +71,18 @@ func newQueuedResponse(response *pb.Response) queuedResponse {
 	return queuedResponse{response: response, size: size, memoryBytes: size + recordOverheadBytes*len(response.Records)}
 }
 
-func newAppliedResponse(requestID uint64, version ids.Version) queuedResponse {
-	const maxSize = 4 + 2*binary.MaxVarintLen64
-	return queuedResponse{requestID: requestID, version: version, size: maxSize, memoryBytes: maxSize}
+func newPlainResponse(requestID uint64, plain kv.PlainResponse) queuedResponse {
+	// These bound the ID, the outcome and the version or the conflict's length; and the counter.
+	size := 4 + 2*binary.MaxVarintLen64 + plain.Conflict.SizeVT()
+	if plain.HasCounter {
+		size += 2 + binary.MaxVarintLen64
+	}
+	if size > maxSmallResponseBytes {
+		response := &pb.Response{Id: requestID}
+		plain.FillResponse(response)
+		return newQueuedResponse(response)
+	}
+	return queuedResponse{requestID: requestID, plain: plain, size: size, memoryBytes: size}
 }
 
 func (q queuedResponse) isSmall() bool { return q.size <= maxSmallResponseBytes }

@@ -7,15 +7,15 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
-// AppliedResponder is a Responder that needs no message for the response of most writes.
-type AppliedResponder interface {
-	// RespondApplied is Respond with OUTCOME_APPLIED and these fields alone.
-	RespondApplied(requestID uint64, version ids.Version)
+// PlainResponder is a Responder that needs no message for the response of most writes.
+type PlainResponder interface {
+	RespondPlain(requestID uint64, plain kv.PlainResponse)
 }
 
 // origin is what the calls of one batch have in common.
@@ -77,6 +77,8 @@ func (c *call) detachFromBatch() *call {
 	}
 	return &detached
 }
+
+func (c *call) Prefetch() { prefetch.Object(c) }
 
 func (c *call) GetSize() int { return c.size }
 
@@ -151,12 +153,14 @@ func (c *call) sendResponse(response *pb.Response) {
 	c.responder.Respond(response)
 }
 
-func (c *call) RespondApplied(version ids.Version) {
-	if responder, ok := c.responder.(AppliedResponder); ok && c.routes == nil && c.advice == nil {
+func (c *call) RespondPlain(plain kv.PlainResponse) {
+	if responder, ok := c.responder.(PlainResponder); ok && c.routes == nil && c.advice == nil {
 		c.returnLocalCredit(false)
-		responder.RespondApplied(c.ID, version)
+		responder.RespondPlain(c.ID, plain)
 	} else {
-		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(version)})
+		response := &pb.Response{}
+		plain.FillResponse(response)
+		c.Respond(response)
 	}
 }
 

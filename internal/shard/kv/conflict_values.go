@@ -33,6 +33,11 @@ type conflictValueCache struct {
 	// retry needs the cache only if its record has changed. Log time adds some too, as of creditTime.
 	creditBytes float64
 	creditTime  ids.Timestamp
+	// lastRefusal is that of Evaluator.conflictValueLimiter.
+	lastRefusal struct {
+		logTime   ids.Timestamp
+		byteCount int
+	}
 }
 
 type versionedKey struct {
@@ -64,12 +69,15 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestam
 	}
 
 	c.creditBytes, c.creditTime = min(c.creditBytes+now.Sub(c.creditTime).Seconds()*conflictValueBytesPerSecond, float64(limitBytes)), now
+	if c.creditBytes < float64(len(current.Value)) {
+		return 0
+	}
 	conflict := &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: current}
 	resultBytes := storedResultBytes + conflict.SizeVT()
 	if e.getRetryPoolShare() > 0.25 {
 		limitBytes = min(limitBytes, max(s.byteCount-resultBytes, minValueCacheBytes))
 	}
-	if resultBytes > limitBytes || c.creditBytes < float64(len(current.Value)) {
+	if resultBytes > limitBytes {
 		return 0
 	}
 	c.creditBytes, c.loggedBytes = c.creditBytes-float64(len(current.Value)), c.loggedBytes+resultBytes
@@ -82,8 +90,10 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestam
 	watermark := s.findEvictingWatermark(s.byteCount + resultBytes - limitBytes)
 	e.retries.add(conflictValuesClient, watermark, stored)
 	e.entry.addResult(conflictValuesClient, watermark, stored)
-	if c.index == nil || len(c.index) >= maxIndexedValueCount {
+	if c.index == nil {
 		c.index = make(map[versionedKey]cachedValue)
+	} else if len(c.index) >= maxIndexedValueCount {
+		clear(c.index)
 	}
 	c.index[key] = cachedValue{stored.sequence, stored.deadline, c.loggedBytes}
 	return stored.sequence

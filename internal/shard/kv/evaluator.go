@@ -84,6 +84,8 @@ type Evaluator struct {
 
 	// Scratch space.
 	storeKey []byte
+	// emptyResponse is nil, or ready for the next evaluation.
+	emptyResponse *pb.Response
 	// staged holds the outcome of each mutation, while a later one may still conflict.
 	staged []record
 }

@@ -45,7 +45,7 @@ func prefetchFirst[T any](list []T) {
 func (t *RetryTable) prefetchSessions(clients []clientID) {
 	sessions := make([]*session, 0, MaxPrefetchCount)
 	for _, client := range clients {
-		if client == t.recent.client {
+		if client == t.getRecent(client).client {
 			continue
 		}
 		if s, _ := t.findSession(client); s != nil {

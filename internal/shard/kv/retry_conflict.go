@@ -57,12 +57,18 @@ func isValueOmitted(stored *pb.Response) bool {
 
 func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result {
 	switch {
+	case write.isPlain() && response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 1:
+		return newCounterResult(response.Version, response.Counters[0])
 	case len(response.Current.GetValue()) <= smallValueBytes || e.admitConflictValue(response.SizeVT(), write.id.isInDoubt):
 		return newResult(response)
 	case write.idempotency != nil: // Its row has the value.
 		return newResultWithoutValue(response, conflictValueOmitted, 0)
 	}
-	return newResultWithoutValue(response, conflictValueOmitted, e.cacheConflictValue(response.Current, write.id.deadline))
+	reference := e.cacheConflictValue(response.Current, write.id.deadline)
+	if index := write.findCondition(response.Current.Key); index >= 0 && write.isPlain() && e.clusterVersion.Allows(ids.FeatureConditionResults) {
+		return newConditionResult(index, response.Current, reference)
+	}
+	return newResultWithoutValue(response, conflictValueOmitted, reference)
 }
 
 // admitConflictValue lets values take a quarter of the table's limit, so that they alone cause no refusal.
@@ -72,7 +78,16 @@ func (e *Evaluator) admitConflictValue(conflictBytes int, isInDoubt bool) bool {
 	if isInDoubt {
 		return hasRoom || conflictBytes <= smallConflictBytes
 	}
-	return hasRoom && e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes)
+	// The limiter gains no tokens until log time advances.
+	refused := &e.conflictValues.lastRefusal
+	if !hasRoom || refused.logTime == e.entry.LogTime && conflictBytes >= refused.byteCount {
+		return false
+	}
+	isAllowed := e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes)
+	if !isAllowed {
+		refused.logTime, refused.byteCount = e.entry.LogTime, conflictBytes
+	}
+	return isAllowed
 }
 
 func (t *RetryTable) canKeepValue(detailBytes int) bool {
@@ -84,6 +99,7 @@ func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Resp
 	if err := stored.fillResponse(response); err != nil || !isValueOmitted(response) {
 		return err
 	}
+	write.restoreConflictKey(response)
 	current := response.Current
 	if current.Value = e.findConflictValue(write, current); len(current.Value) == 0 {
 		current.Value = e.retries.findCachedValue(response.Id, current)

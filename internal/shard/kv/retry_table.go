@@ -80,8 +80,8 @@ type RetryTable struct {
 	logTime     ids.Timestamp
 	// The sums over generations. ownBytes omits the shared ones.
 	byteCount, ownBytes, sessionCount int
-	// recent saves most lookups, because one client's writes come in runs.
-	recent locatedSession
+	// recent saves most lookups, because one client's writes come in runs. conflictValuesClient interrupts those, and has the second.
+	recent [2]locatedSession
 }
 
 type locatedSession struct {
@@ -181,14 +181,22 @@ func (t *RetryTable) Clone() *RetryTable {
 // GetSize estimates the table's memory, including what it shares.
 func (t *RetryTable) GetSize() int { return t.byteCount }
 
+func (t *RetryTable) getRecent(client clientID) *locatedSession {
+	if client == conflictValuesClient {
+		return &t.recent[1]
+	}
+	return &t.recent[0]
+}
+
 // findSession returns nil for an unknown client. The caller must not change the session.
 func (t *RetryTable) findSession(client clientID) (*session, *generation) {
-	if t.recent.client == client && t.recent.session != nil {
-		return t.recent.session, t.recent.generation
+	recent := t.getRecent(client)
+	if recent.client == client && recent.session != nil {
+		return recent.session, recent.generation
 	}
 	for _, g := range slices.Backward(t.generations) {
 		if s := g.sessions[client]; s != nil {
-			t.recent = locatedSession{client, s, g}
+			*recent = locatedSession{client, s, g}
 			return s, g
 		}
 	}
@@ -215,7 +223,7 @@ func (t *RetryTable) getMutableSession(client clientID) (*session, *generation) 
 		t.countChange(holder, -s.byteCount, -1)
 	}
 	s.removeExpired(t.logTime)
-	newest.sessions[client], t.recent = s, locatedSession{client, s, newest}
+	newest.sessions[client], *t.getRecent(client) = s, locatedSession{client, s, newest}
 	newest.recordWatermark(client, s.watermark)
 	t.countChange(newest, s.byteCount, 1)
 	return s, newest
@@ -272,7 +280,7 @@ func (t *RetryTable) find(id *writeID) (stored *result, acknowledged bool) {
 }
 
 func (t *RetryTable) prune(logTime ids.Timestamp) {
-	t.logTime, t.recent = logTime, locatedSession{}
+	t.logTime, t.recent = logTime, [2]locatedSession{}
 	for index, g := range slices.Backward(t.generations) {
 		if g.deadline < logTime || len(g.sessions) == 0 {
 			t.byteCount, t.sessionCount = t.byteCount-g.byteCount, t.sessionCount-len(g.sessions)

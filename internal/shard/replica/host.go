@@ -120,7 +120,7 @@ func (s *Shared) IsDiskContended() bool {
 }
 
 // Call is one client request. A replica ends it with exactly one call of
-// Respond, RespondApplied or Reroute, from any task.
+// Respond, RespondPlain or Reroute, from any task.
 type Call interface {
 	// Its GetSize is at least the EstimateSize of its request.
 	admission.Item
@@ -131,8 +131,9 @@ type Call interface {
 	SetWrite(*kv.PreparedWrite)
 	GetWrite() *kv.PreparedWrite
 	Respond(*pb.Response)
-	// RespondApplied is Respond for a write that applied, and whose response holds only version.
-	RespondApplied(version ids.Version)
+	RespondPlain(kv.PlainResponse)
+	// Prefetch starts to load the call into the processor's cache.
+	Prefetch()
 	// Reroute returns a request that had no effect, for the shard's current
 	// leader or its children to serve.
 	Reroute()

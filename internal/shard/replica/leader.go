@@ -120,6 +120,7 @@ func (l *leader) admit(calls []Call, summaries []callSummary) {
 	diskFailure, canDelete := l.checkDiskSpace()
 	l.updateAdmission()
 	for index, call := range calls {
+		prefetchCall(calls, index)
 		summary := summaries[index]
 		l.load.countArrival(call, int(summary.cost))
 		switch {

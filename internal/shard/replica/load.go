@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/splitkeys"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
@@ -88,7 +89,7 @@ func (m *loadMonitor) countArrival(call Call, cost int) {
 func (m *loadMonitor) countWrites(proposal *writepipeline.Proposal[Call]) {
 	w := &m.window
 	w.writeCount, w.writeBytes = w.writeCount+len(proposal.Calls), w.writeBytes+proposal.EntryBytes
-	isLoad := func(outcome writepipeline.Outcome) bool { return outcome.Response.GetLoadedCount() > 0 }
+	isLoad := func(outcome kv.Outcome) bool { return outcome.Response.GetLoadedCount() > 0 }
 	if !slices.ContainsFunc(proposal.Outcomes, isLoad) {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
@@ -17,6 +18,9 @@ import (
 // From minHandoffCalls on, another task sends an entry's responses, because
 // the Raft queue is the one thread that all of a shard's writes pass.
 const minHandoffCalls = 64
+
+// prefetchDistance calls are loading while a task works on one.
+const prefetchDistance = 8
 
 type fetch = writepipeline.Fetch[Call]
 
@@ -101,6 +105,7 @@ func (w *writePipeline) startFetches() {
 		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
+				prefetchCall(calls, index)
 				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call), RangeExpiries: rangeExpiries[index]}
 				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
@@ -209,10 +214,18 @@ func (w *writePipeline) respondCommitted() {
 func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counters) {
 	var appliedCount, conflictCount int64
 	for index, call := range committed.Calls {
+		if ahead := index + prefetchDistance; ahead < len(committed.Calls) {
+			committed.Calls[ahead].Prefetch()
+			prefetch.Object(committed.Outcomes[ahead].Conflict)
+		}
 		response := committed.Outcomes[index].Response
-		if response == nil {
-			appliedCount++
-			call.RespondApplied(committed.Outcomes[index].Version)
+		if plain := &committed.Outcomes[index].PlainResponse; response == nil {
+			if plain.Conflict == nil {
+				appliedCount++
+			} else {
+				conflictCount++
+			}
+			call.RespondPlain(*plain)
 			continue
 		}
 		switch response.Outcome {
@@ -229,6 +242,13 @@ func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counter
 	}
 	counters.AppliedWrites.Add(appliedCount)
 	counters.Conflicts.Add(conflictCount)
+}
+
+// prefetchCall starts to load the call that a loop reaches prefetchDistance steps after index.
+func prefetchCall(calls []Call, index int) {
+	if ahead := index + prefetchDistance; ahead < len(calls) {
+		calls[ahead].Prefetch()
+	}
 }
 
 func respondUnknown(calls []Call, failure *pb.Failure) {

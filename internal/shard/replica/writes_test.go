@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
@@ -23,7 +24,7 @@ func TestOverloadRefusalsOfEvaluationAreCounted(t *testing.T) {
 		{Outcome: pb.Outcome_OUTCOME_CONFLICT},
 	} {
 		committed.Calls = append(committed.Calls, discardingCall{})
-		committed.Outcomes = append(committed.Outcomes, writepipeline.Outcome{Response: response})
+		committed.Outcomes = append(committed.Outcomes, kv.Outcome{Response: response})
 	}
 	var counters Counters
 	respondEvaluated(&committed, &counters)

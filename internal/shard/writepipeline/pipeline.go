@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -50,8 +49,6 @@ type Pipeline[C any] struct {
 	pacer            entryPacer
 	isDiskContended  bool
 	compressionEnd   ids.Timestamp
-	// emptyResponse is nil, or ready for the next evaluation.
-	emptyResponse *pb.Response
 
 	unapplied      []entrySize // in log order
 	unappliedBytes int
@@ -73,7 +70,7 @@ type entrySize struct {
 type Proposal[C any] struct {
 	Calls []C
 	// Outcomes has one element for each of Calls.
-	Outcomes   []Outcome
+	Outcomes   []kv.Outcome
 	EntryBytes int
 	// Arrival is when the oldest call was admitted, and Time when it was evaluated.
 	Arrival, Time time.Duration
@@ -83,14 +80,6 @@ type Proposal[C any] struct {
 	sharedEntry windowEntry
 	// conflictBytes is the size of the values in Outcomes.
 	conflictBytes int
-}
-
-// Outcome stands for a response. Most hold only a version, and a whole one would cost
-// the ordered step four cache lines.
-type Outcome struct {
-	Version ids.Version
-	// Response is nil if the write applied and Version says it all.
-	Response *pb.Response
 }
 
 // Start begins evaluation. base must include every entry of earlier terms.
@@ -184,7 +173,7 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		}
 		callCount += len(f.Calls)
 	}
-	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]Outcome, callCount)}
+	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]kv.Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
@@ -193,8 +182,8 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 				p.evaluator.Prefetch(f.Writes[count:min(count+kv.MaxPrefetchCount, len(f.Writes))])
 			}
 			outcome := &next.Outcomes[len(next.Calls)+count]
-			*outcome, err = p.evaluateWrite(&f.Writes[count])
-			next.conflictBytes += len(outcome.Response.GetCurrent().GetValue()) + pb.CountRecordBytes(outcome.Response.GetRecords())
+			err = p.evaluator.EvaluateOutcome(&f.Writes[count], outcome)
+			next.conflictBytes += outcome.CountValueBytes()
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
 		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {
@@ -207,20 +196,6 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		p.removeFetch(f)
 	}
 	return next, err
-}
-
-func (p *Pipeline[C]) evaluateWrite(write *kv.Write) (Outcome, error) {
-	if p.emptyResponse == nil {
-		p.emptyResponse = &pb.Response{}
-	}
-	response := p.emptyResponse
-	if err := p.evaluator.Evaluate(write, response); err != nil || !kv.IsOnlyVersion(response) {
-		p.emptyResponse = nil
-		return Outcome{Response: response}, err
-	}
-	version := response.Version
-	response.Outcome, response.Version = 0, 0
-	return Outcome{Version: ids.Version(version)}, nil
 }
 
 // FinishEntry returns the entry's encoding, as kv.Evaluator.FinishEntry does.

@@ -109,7 +109,7 @@ func TestEachWriteSeesAllEarlierOnesInAnyInterleaving(t *testing.T) {
 				committed := l.applyNext()
 				for _, outcome := range committed.Outcomes[:len(committed.Calls)] {
 					answeredCount++
-					require.Equal(t, []int64{answeredCount}, outcome.Response.Counters)
+					require.Equal(t, answeredCount, outcome.Counter)
 				}
 			case step == 3:
 				running, submittedCount = append(running, l.runFetch(newIncrement(), newIncrement())), submittedCount+2

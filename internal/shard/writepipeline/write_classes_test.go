@@ -1,6 +1,7 @@
 package writepipeline
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -157,7 +158,7 @@ func TestWriteIsReclassifiedIfValueGrowsAfterItsFetch(t *testing.T) {
 	l.now += time.Hour
 	entry := l.applyNextEntry(time.Second)
 	require.Equal(t, []*pb.Request{newPutIfAbsent("")}, entry.Calls)
-	require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, entry.Outcomes[0].Response.GetOutcome())
+	require.NotNil(t, cmp.Or(entry.Outcomes[0].Conflict, entry.Outcomes[0].Response.GetCurrent()))
 	require.Equal(t, []*pb.Request{newSetTTL()}, l.TakeReclassified())
 	require.Equal(t, []int{0, 0}, []int{l.unevaluatedCalls, l.unevaluatedBytes})
 }
