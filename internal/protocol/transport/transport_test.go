@@ -162,6 +162,10 @@ func TestDeliversEachLaneInOrder(t *testing.T) {
 			for range messageCount {
 				message := second.receiveMessage(t)
 				kind := getLaneKind(message)
+				if message.Forward != nil {
+					require.GreaterOrEqual(t, int(message.Forward.FrameBytes), expected[kind][0].SizeVT())
+					message.Forward.FrameBytes = 0
+				}
 				require.True(t, message.EqualVT(expected[kind][0]))
 				expected[kind] = expected[kind][1:]
 			}
