@@ -20,6 +20,11 @@ func Object[T any](pointer *T) {
 	}
 }
 
+// Slice prefetches every cache line of list.
+func Slice[T any](list []T) {
+	Bytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(list))), uintptr(len(list))*unsafe.Sizeof(list[0])))
+}
+
 // Bytes prefetches every cache line of data.
 func Bytes(data []byte) {
 	for offset := 0; offset < len(data); offset += lineBytes {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
 // The first byte of a result of format 2 is a slot below clientSlotCount, plus these flags.
@@ -78,6 +79,7 @@ func (t *RetryTable) addCompactResults(compact []byte) error {
 	var watermarks [MaxPrefetchCount]uint64
 	var results [MaxPrefetchCount]storedResult
 	for d := (decoder{data: compact}); len(d.data) > 0; {
+		prefetch.Bytes(d.data[:min(len(d.data), MaxPrefetchCount*resultOverheadBytes)])
 		count := 0
 		for ; count < MaxPrefetchCount && len(d.data) > 0; count++ {
 			clients[count], watermarks[count], results[count] = coder.readResult(&d)

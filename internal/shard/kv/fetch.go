@@ -59,6 +59,7 @@ func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount,
 	f := fetchers.Get().(*fetcher)
 	defer f.release()
 	for index := range writes {
+		prefetchTargets(writes[index:])
 		f.addTargets(&writes[index])
 	}
 	operands := make([]record, len(f.targets))

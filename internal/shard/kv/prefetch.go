@@ -4,7 +4,8 @@ import "github.com/finchline/splitkv/internal/platform/prefetch"
 
 const (
 	// MaxPrefetchCount writes fit in the first-level cache.
-	MaxPrefetchCount = 32
+	MaxPrefetchCount          = 32
+	maxPrefetchedOperandCount = 4
 	// The processor itself prefetches a longer value as it is copied.
 	maxPrefetchedValueBytes = 512
 )
@@ -15,7 +16,7 @@ const (
 func (e *Evaluator) Prefetch(writes []Write) {
 	for index := range writes {
 		prefetch.Object(writes[index].PreparedWrite)
-		prefetchFirst(writes[index].operands)
+		prefetch.Slice(writes[index].operands[:min(len(writes[index].operands), maxPrefetchedOperandCount)])
 	}
 	clients := make([]clientID, 0, MaxPrefetchCount)
 	for index := range writes {
@@ -28,11 +29,28 @@ func (e *Evaluator) Prefetch(writes []Write) {
 		if mutations := writes[index].mutations; len(mutations) > 0 {
 			first := &mutations[0]
 			prefetch.Value(e.records.getChain(first.hash))
-			prefetch.Value(&first.key[0])
+			prefetch.Bytes(first.key)
 			prefetch.Bytes(first.value[:min(len(first.value), maxPrefetchedValueBytes)])
 		}
 	}
 	e.retries.prefetchSessions(clients)
+}
+
+// prefetchTargets loads, one level at a time, what fetcher.addTargets will read of later writes.
+func prefetchTargets(writes []Write) {
+	const distance = 3
+	if len(writes) > 3*distance {
+		prefetch.Object(writes[3*distance].PreparedWrite)
+	}
+	if len(writes) > 2*distance {
+		prefetch.Slice(writes[2*distance].conditions)
+		prefetch.Slice(writes[2*distance].mutations)
+	}
+	if len(writes) > distance {
+		for index := range writes[distance].mutations {
+			prefetch.Bytes(writes[distance].mutations[index].key)
+		}
+	}
 }
 
 func prefetchFirst[T any](list []T) {

@@ -177,7 +177,11 @@ func (t *Table) prefetchKeys(hashes []uint32, found []position) []position {
 		prefetch.Value(&slots[hash&mask])
 	}
 	for _, hash := range hashes {
-		if slot := slots[hash&mask].Load(); slot != 0 && uint32(slot>>32) == hash {
+		slot := slots[hash&mask].Load()
+		for index := hash + 1; slot != 0 && uint32(slot>>32) != hash; index++ {
+			slot = slots[index&mask].Load()
+		}
+		if slot != 0 {
 			t.prefetchKey(position(slot))
 			found = append(found, position(slot))
 		}
@@ -229,7 +233,9 @@ func Prefetch(views []View, keys [][]byte) {
 				continue
 			}
 			for _, p := range v.table.prefetchKeys(hashes, found) {
-				prefetch.Value(&v.table.versions.load(position(keyEntry(v.table.keys.load(p)).newest().Load()))[0])
+				// A reader decodes the start of the value at once.
+				newest := v.table.versions.load(position(keyEntry(v.table.keys.load(p)).newest().Load()))
+				prefetch.Bytes(newest[:min(len(newest), 4*headerBytes)])
 			}
 		}
 	}
