@@ -69,6 +69,15 @@ type Access struct {
 	// Key is the index of the key.
 	Key            int
 	segment, event uint32
+	// eventHint is stale once the segment has grown, so it serves only to prefetch.
+	eventHint *event
+}
+
+// PrefetchAccess starts to load what an End call will read.
+func (r *Registers) PrefetchAccess(access Access) {
+	prefetch.Value(&r.cells[access.Key])
+	prefetch.Object(&r.segments[access.segment])
+	prefetch.Object(access.eventHint)
 }
 
 // BeginRead starts a read. CanBegin must hold.
@@ -122,7 +131,7 @@ func (r *Registers) beginEvent(key int, e event) Access {
 	s.events = append(s.events, e)
 	s.pendingCount++
 	s.hasWrite = s.hasWrite || e.isWrite
-	return Access{Key: key, segment: c.segment, event: uint32(len(s.events) - 1)}
+	return Access{Key: key, segment: c.segment, event: uint32(len(s.events) - 1), eventHint: &s.events[len(s.events)-1]}
 }
 
 // prefetchFreeSegments prepares the next two calls of beginEvent.

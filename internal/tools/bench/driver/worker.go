@@ -102,10 +102,16 @@ func (w *worker) takeSubmission() *submission {
 
 // prefetchSubmissions overlaps the cache misses of later submissions with the check of the first.
 func prefetchSubmissions(pending []*submission) {
-	if len(pending) > 4 {
-		prefetch.Object(pending[4])
-		prefetch.Object(pending[2].operation)
-		prefetch.Object(pending[2].response)
+	if len(pending) > 6 {
+		prefetch.Object(pending[6])
+		prefetch.Object(pending[4].operation)
+		prefetch.Object(pending[4].response)
+		prefetch.Object(pending[2].response.Current)
+		pending[2].operation.PrefetchAccesses()
+		if conflict := pending[1].response.Current; conflict != nil {
+			prefetch.Bytes(conflict.Key)
+			prefetch.Bytes(conflict.Value)
+		}
 	}
 }
 

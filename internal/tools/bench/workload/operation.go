@@ -25,7 +25,15 @@ type Operation struct {
 	accesses []checker.Access
 	floor    checker.Count
 
-	storage *operationStorage
+	storage   *operationStorage
+	generator *Generator
+}
+
+// PrefetchAccesses starts to load what EndOperation will read.
+func (o *Operation) PrefetchAccesses() {
+	for index, access := range o.accesses {
+		o.generator.getRegisters(o.getAccessTable(index)).PrefetchAccess(access)
+	}
 }
 
 // operationStorage holds the parts of a request. It is reused, so that the
@@ -34,7 +42,7 @@ type operationStorage struct {
 	txn        pb.TxnRequest
 	conditions []*pb.Condition
 	mutations  []*pb.Mutation
-	// unused is the empty slice at the end of the used part of buffer.
+	// unused is the empty slice at the end of the used part of the block's buffer, or of this larger one.
 	buffer, unused []byte
 	block          *operationBlock
 }
@@ -43,7 +51,7 @@ type operationStorage struct {
 // It leaves the cache while its request is in flight.
 type operationBlock struct {
 	operation  Operation
-	accesses   [2]checker.Access
+	accesses   [8]checker.Access
 	storage    operationStorage
 	conditions [1]*pb.Condition
 	mutations  [1]*pb.Mutation
@@ -55,7 +63,7 @@ type operationBlock struct {
 func newOperationBlock() *operationBlock {
 	b := &operationBlock{}
 	b.conditions[0], b.mutations[0], b.operation.accesses = &b.condition, &b.mutation, b.accesses[:0]
-	b.storage = operationStorage{conditions: b.conditions[:], mutations: b.mutations[:], buffer: b.buffer[:0], block: b}
+	b.storage = operationStorage{conditions: b.conditions[:], mutations: b.mutations[:], block: b}
 	return b
 }
 
@@ -78,7 +86,7 @@ func (g *Generator) newOperation(t table, index int) *Operation {
 		prefetch.Object(g.released[last-1])
 	}
 	operation := &block.operation
-	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: &block.storage}
+	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: &block.storage, generator: g}
 	section, _ := g.sale.layout.locateKey(operation.address)
 	if g.sale.options.Mix.hasHotPartition && t != cartTable {
 		section = sectionCount / 2
@@ -108,8 +116,16 @@ func (g *Generator) newTxn(t table, first, keyCount int) *Operation {
 		storage.conditions, storage.mutations = append(storage.conditions, &pb.Condition{}), append(storage.mutations, &pb.Mutation{})
 	}
 	storage.txn = pb.TxnRequest{}
-	storage.buffer = slices.Grow(storage.buffer, keyCount*(g.sale.layout.getMaxKeyBytes()+valueBytes))
-	storage.unused, operation.Request.Txn = storage.buffer, &storage.txn
+	storage.unused, operation.Request.Txn = storage.block.buffer[:0], &storage.txn
+	if byteCount := keyCount * (g.sale.layout.getMaxKeyBytes() + valueBytes); byteCount > cap(storage.unused) {
+		storage.buffer = slices.Grow(storage.buffer, byteCount)
+		storage.unused = storage.buffer
+		for index := 1; index < keyCount; index++ {
+			prefetch.Object(storage.conditions[index])
+			prefetch.Object(storage.mutations[index])
+		}
+		prefetch.Bytes(storage.buffer[:byteCount])
+	}
 	return operation
 }
 
@@ -133,10 +149,11 @@ func (g *Generator) addWrite(operation *Operation, target address, write checker
 }
 
 func (g *Generator) newIncrement(counter int) *Operation {
-	operation := g.newOperation(counterTable, counter)
-	operation.Request.Txn = &pb.TxnRequest{Mutations: []*pb.Mutation{
-		{Kind: pb.Mutation_KIND_INCREMENT, Key: g.makeKey(counterTable, counter), Delta: 1, Max: &counterLimit},
-	}}
+	operation := g.newTxn(counterTable, counter, 1)
+	storage := operation.storage
+	key := g.sale.layout.appendKey(storage.unused, operation.address)
+	*storage.mutations[0] = pb.Mutation{Kind: pb.Mutation_KIND_INCREMENT, Key: key, Delta: 1, Max: &counterLimit}
+	storage.txn.Mutations = storage.mutations[:1:1]
 	return operation
 }
 
