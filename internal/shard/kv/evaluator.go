@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -131,6 +132,11 @@ func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.entry.HybridTime = now.Hybrid
 	e.entry.begin()
 	e.retries.prune(e.entry.LogTime)
+}
+
+// ReserveEntry makes room for byteCount more, which saves a large entry some twenty steps of growth.
+func (e *Evaluator) ReserveEntry(byteCount int) {
+	e.entry.effects = slices.Grow(e.entry.effects, byteCount)
 }
 
 // EntryBytes returns the size of the entry so far, without the savings of its encoding.

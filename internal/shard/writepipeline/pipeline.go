@@ -166,13 +166,14 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 	hasRoom := func(writeCount int) bool {
 		return p.evaluator.EntryBytes() < limitBytes && p.conflictBytes+next.conflictBytes < maxConflictBytes || writeCount == 0 && limitBytes > 0
 	}
-	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes), limitBytes/2), 0
+	fetched, callCount, fetchedBytes := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes), limitBytes/2), 0, 0
 	for _, f := range fetched {
 		if !f.IsLarge { // A value may have grown since FinishFetch.
 			p.reclassifyWrites(f)
 		}
-		callCount += len(f.Calls)
+		callCount, fetchedBytes = callCount+len(f.Calls), fetchedBytes+f.size
 	}
+	p.evaluator.ReserveEntry(min(fetchedBytes, limitBytes))
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]kv.Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
