@@ -13,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
-// startSplitKV founds a cluster of one shard, with the default settings.
+// startSplitKV founds a cluster of one shard, with the default settings. Automation is frozen, so that shard never splits.
 func startSplitKV(ctx context.Context, o *options, group *servers.Group, _ int) (connectFunc, error) {
 	endpoints := strings.Join(group.ClientAddresses, ",")
 	for index, address := range group.ClientAddresses {
@@ -32,12 +32,18 @@ func startSplitKV(ctx context.Context, o *options, group *servers.Group, _ int) 
 		}
 		return &splitkvConnection{Client: store, trial: t}, err
 	}
-	return connect, servers.WaitUntil(ctx, func() error {
-		if output, err := exec.CommandContext(ctx, o.splitkvBinary, "cluster", "init", "--endpoints", endpoints).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
-	})
+	runClusterCommand := func(name string) error {
+		return servers.WaitUntil(ctx, func() error {
+			if output, err := exec.CommandContext(ctx, o.splitkvBinary, "cluster", name, "--endpoints", endpoints).CombinedOutput(); err != nil {
+				return fmt.Errorf("cluster %s: %w: %s", name, err, output)
+			}
+			return nil
+		})
+	}
+	if err := runClusterCommand("init"); err != nil {
+		return nil, err
+	}
+	return connect, runClusterCommand("freeze")
 }
 
 // splitkvConnection is the product's Go client, with its retries and write IDs.
