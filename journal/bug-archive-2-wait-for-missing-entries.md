@@ -16,6 +16,14 @@
 - With a backlog, steps follow each other at once. The count can then run out before a follower has had its turn to upload. No run was shown to have lost entries in that way.
 - `findLatestTime` takes the earliest end of all logs. Just after a new base, that can lie inside the gap.
 
-## Remaining
+## Fix
 
-Nothing is fixed. A time in each missing span, logged with the position, would remove the first two causes. The refusal should also name the last time before the gap as restorable.
+- Each missing span carries the time for which it has stalled while the store was available. It is logged with the position, so children and new leaders continue it.
+- A new base no longer waits until the entries are given up. It starts after five upload intervals, and the entries may still arrive for a minute.
+- A leader uploads the entries that an earlier leader lacked.
+- The position has the time of the base that ended the gap, and `archive status` reports no restorable time until every shard has passed it.
+- The refusal names the last time before the gap.
+
+`TestBaseFollowsGapPromptlyDespiteSplits` is the test. `findLatestTime` is unchanged: until every log has passed the new base, the latest common time lies in the gap, and a restore to it is refused.
+
+With the strict checker, 199 of seeds 1 to 200 passed, on top of 7cb25151. Seed 147 failed before any restore: after repeated power losses of all three nodes, node 1's replica of the system shard waited two minutes for node 3 to answer its disk check. The cause is not known.

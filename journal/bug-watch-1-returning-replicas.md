@@ -6,13 +6,23 @@ A move leaves the shard's log on the old node, in its tombstone ([watch.md](watc
 
 On six processes, a child moved from nodes 1-3 to 4-6 and back within 8 s. A cursor from before the split then yielded 34,506 of about 117,000 events, and the error. The 1,025 watchers that stayed connected were not refused. Moving on to nodes 7-9 instead kept the cursor valid.
 
-## Remaining
+## Options
 
-Nothing is fixed. `TestKnownBugCursorIsLostWhenAllReplicasMoveAwayAndBack` reproduces it. Neither option has been built:
+| Option | Result |
+|---|---|
+| Move the entries to a group of their own in the node's log | Chosen. One record, and no copy. It also covers a snapshot that replaces a replica's log |
+| Copy the held log to the new replica after it serves | Not built. It also covers removed and rebuilt nodes, but costs the traffic |
+| Refuse such moves | They can be repairs, which must not wait |
 
-- Keep retained entries under an ID of their own in the node's log. That needs a new kind of log record.
-- Copy the held log to the new replica after it serves. That also covers removed and rebuilt nodes, but costs the traffic.
+`TestCursorSurvivesMovesOfAllReplicasAwayAndBack` is the test.
+
+## Mistakes
+
+- Empty metadata first meant the deletion of a group's record. Three tests of the log store an empty record, so deletion became a flag.
+- The identity's mark does not protect a new kind of log record, because 7502f6a replays the log before it reads the identity. By reading, it would have called the log corrupt, and advised an empty directory. The writer therefore raises `log/FORMAT` before the first such record, and a node retains nothing before its disk is marked. That one write needs a free block, and the log waits for it.
 
 ## ARCHIVE-1
 
-The archive uploads from the same logs, so the same moves during an outage of its store leave a gap, although no node has failed or reached a limit. In `TestKnownBugArchiveHasGapWhenAllReplicasMoveAwayAndBack`, a restore into the gap is refused, and one after the new base is right. Either option above would fix both bugs. Refusing such moves would not: they can be repairs, which must not wait for the archive.
+The archive uploads from the same logs, so the same moves during an outage of its store left a gap, although no node had failed or reached a limit. `TestArchiveHasNoGapWhenAllReplicasMoveAwayAndBack` is the test.
+
+`TestRestoresMatchHistoryUnderRandomFaults` had allowed any gap after one full disk, or two returned replicas or replaced disks. It now tracks each copy of each entry. A gap fails it unless a replaced disk or a lack of space has destroyed the first missing entry on every node that knew it to be committed.

@@ -34,7 +34,7 @@ The clock belongs to a node, so it costs one field for each frame. It is zero wi
 - The stamp was first the leader's clock, limited to its voters' bounds. Those can be wide, and one random seed restored a state that lacked a write from 3.6 s earlier. The stamp now stays within 50 ms of the last confirmed time.
 - `--as-of latest` took the lowest end of the newest bases' logs. Just before a new base, the previous one is needed, whose log may not have arrived. About one seed in eight failed. The search now repeats until it is stable.
 - A seeded bug that dropped the time from forwards survived on three nodes, where every node applies every shard. Its scenario now uses disjoint voters.
-- Three random seeds had a gap: two after full and replaced disks, and one after a shard returned to two of its nodes during an outage of the store, which [replaces their logs](bug-watch-1-returning-replicas.md). The restore refused those times, and a new base followed.
+- Three random seeds had a gap: two after full and replaced disks, and one after a shard returned to two of its nodes during an outage of the store, which then [replaced their logs](bug-watch-1-returning-replicas.md). The restore refused those times, and a new base followed.
 
 ## Measured
 

@@ -483,7 +483,7 @@ Builds with added print statements showed which mechanisms ran. *Small log* also
 
 **Findings:**
 
-- [ARCHIVE-1](bug-watch-1-returning-replicas.md#archive-1) and [ARCHIVE-2](bug-archive-2-wait-for-missing-entries.md), in the simulation. Both are open.
+- [ARCHIVE-1](bug-watch-1-returning-replicas.md#archive-1) and [ARCHIVE-2](bug-archive-2-wait-for-missing-entries.md), in the simulation. Both have since been fixed.
 - A backup failed with `unknown method WritePiece` when a node was downgraded while it ran. It exited with 1 and offered `--resume`, which was not tried.
 
 **Not checked on real processes:** unsynced writes, wrong clocks, full disks, TLS, the archive and `shard recover`. SIGKILL keeps the page cache, and the simulation's files have no descriptor, so no fault test would notice a sync thread that omitted its sync. That code was only read. The replay's shards were small, and no run was shown to include an urgent move.

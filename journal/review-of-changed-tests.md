@@ -141,7 +141,7 @@ A model that wrote none of these changes read the diff of every changed or delet
 
 | Test | Verdict |
 |---|---|
-| `TestRestoresMatchHistoryUnderRandomFaults` (9fbaf103) | **Weakened after a failure, and not restored.** The gap after returning replicas needs no fault of a node, so it is a bug: ARCHIVE-1, now with a known-bug test. The exemption counts events of any shard and time. It covered 126 of seeds 1 to 250, of which 4 met a gap in their random restores. That one full disk suffices was not reproduced: in the seed that was read, three had filled. Wrong data still fails every seed. Two seeds [fail all the same](bug-archive-2-wait-for-missing-entries.md) |
+| `TestRestoresMatchHistoryUnderRandomFaults` (9fbaf103) | **Weakened after a failure, and [restored later](bug-watch-1-returning-replicas.md#archive-1).** The gap after returning replicas needs no fault of a node, so it is a bug: ARCHIVE-1, now with a known-bug test. The exemption counts events of any shard and time. It covered 126 of seeds 1 to 250, of which 4 met a gap in their random restores. That one full disk suffices was not reproduced: in the seed that was read, three had filled. Wrong data still fails every seed. Two seeds [fail all the same](bug-archive-2-wait-for-missing-entries.md) |
 | `TestSizeCountsEveryKindOfLoad` | **Restored.** It was deleted with the shedder's file, but its function is in use |
 | Admission's three tests of overload | They moved to the sender's queue with the rule. Goodput and delay are as strict. **Looser:** refusals may go on for up to 270 ms after an overload, not 50 ms, because a request is now refused after its wait |
 | `TestInFlightLimitFollowsTheRateOfAnswers` | Looser by a change of behavior: refusals may begin at 0.9 of the timeout. A new test requires them by 0.95 |

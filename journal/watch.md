@@ -16,7 +16,7 @@ Seat maps polled the hot leader, and nothing told a service that a hold had expi
 |---|---|
 | Keep the frozen parent running | Not built. It keeps the parent's files, and does nothing for moves |
 | Copy the log to the new replica | Not built. It adds gigabytes of traffic to a relief |
-| The tombstone keeps its applied entries, and the cursor lists the nodes that had the shard | Chosen. It costs one field. A cursor is lost if all those nodes are removed or rebuilt, or [get the shard again](bug-watch-1-returning-replicas.md) |
+| The tombstone keeps its applied entries, and the cursor lists the nodes that had the shard | Chosen. It costs one field. A cursor is lost if all those nodes are removed or rebuilt. The entries later moved to [a log group of their own](bug-watch-1-returning-replicas.md) |
 
 **Expiries are logged under a replicated lease.** Its ranges only grow, so one index, its start, tells whether a cursor has missed an expiry.
 

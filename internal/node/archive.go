@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/archiver"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 // Uploads may take one archiveMemoryDivisor-th of the memory, in the part of the budget that has no pool.
@@ -36,10 +37,18 @@ type archiverHost struct{ *Node }
 
 func (h archiverHost) GetConfig() *pb.ArchiveConfig { return h.directory.GetArchive() }
 
-func (h archiverHost) ListShards() []ids.ShardID {
-	return slices.DeleteFunc(slices.Clone(h.shared.Catalog.Shards()), func(shard ids.ShardID) bool {
-		return shard == ids.SystemShard || h.replicas.get(shard) == nil && h.shared.Catalog.Get(shard).GetRetainedLog().GetArchive() == nil
-	})
+func (h archiverHost) ListLogs() (groups []ids.ShardID) {
+	for _, r := range h.replicas.list() {
+		if r.ShardID() != ids.SystemShard {
+			groups = append(groups, r.ShardID())
+		}
+	}
+	for _, retained := range h.shared.Catalog.ListRetainedLogs() {
+		if retained.Archive != nil {
+			groups = append(groups, retained.Group)
+		}
+	}
+	return groups
 }
 
 func (h archiverHost) IsLeader(shard ids.ShardID) bool {
@@ -47,9 +56,9 @@ func (h archiverHost) IsLeader(shard ids.ShardID) bool {
 	return r != nil && r.View().IsLeader && !r.View().IsFrozen
 }
 
-func (h archiverHost) ReadLog(shard ids.ShardID, visit func(archiver.Log)) {
-	entries, record := h.shared.Log.Group(shard), h.shared.Catalog.Get(shard)
-	if r := h.replicas.get(shard); r != nil {
+func (h archiverHost) ReadLog(group ids.ShardID, visit func(archiver.Log)) {
+	entries, retainedLogs := h.shared.Log.Group(group), h.shared.Catalog.ListRetainedLogs()
+	if r := h.replicas.get(group); r != nil {
 		r.ReadApplied(func(applied statemachine.Applied, isLeader bool) {
 			h.shared.Runtime.Go(func() {
 				visit(archiver.Log{
@@ -58,10 +67,11 @@ func (h archiverHost) ReadLog(shard ids.ShardID, visit func(archiver.Log)) {
 				})
 			})
 		})
-	} else if retained := record.GetRetainedLog(); retained != nil {
+	} else if index := slices.IndexFunc(retainedLogs, func(log catalog.RetainedLog) bool { return log.Group == group }); index >= 0 {
+		retained := retainedLogs[index]
 		h.shared.Runtime.Go(func() {
 			visit(archiver.Log{
-				Shard: record.Shard, Position: retained.Archive, Through: ids.Index(retained.ThroughIndex), Children: retained.Children,
+				Shard: retained.Shard, Position: retained.Archive, Through: ids.Index(retained.ThroughIndex), Children: retained.Children,
 				IsFinal: true, Entries: entries,
 			})
 		})

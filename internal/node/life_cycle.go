@@ -43,9 +43,11 @@ func setState(batch *catalog.Batch, shard ids.ShardID, state statepb.Catalog_Sta
 		}
 		record.State = state
 	})
-	if record := batch.Get(shard); record.RetainedLog != nil {
-		batch.Write(raftlog.Write{Shard: shard, HardState: &raftlog.HardState{}})
-	} else if isTombstone(record) {
+	if record := batch.Get(shard); isTombstone(record) {
+		if record.NeededLog != nil {
+			batch.RetainLog(shard, record.NeededLog)
+			batch.Edit(shard, func(record *statepb.Catalog) { record.NeededLog = nil })
+		}
 		batch.Write(raftlog.Write{Shard: shard, Clear: true})
 	}
 }
@@ -202,7 +204,7 @@ func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bo
 }
 
 // recordEnd gives a shard that is marked as changing its last state. A
-// tombstone's files are deleted once the record is durable. Its log is cleared, unless retained is set.
+// tombstone's files are deleted once the record is durable. Of its log, only what retained describes stays.
 func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, retained *statepb.RetainedLog, done func()) {
 	s.shared.Runtime.HitFailpoint("destroy.record.before")
 	s.shared.Logger.Info("replica stopped", "shard", shard, "state", state)
@@ -219,8 +221,8 @@ func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, r
 			done()
 		})
 	}, func(batch *catalog.Batch) {
-		if retained != nil && state != statepb.Catalog_STATE_DAMAGED {
-			batch.Edit(shard, func(record *statepb.Catalog) { record.RetainedLog = retained })
+		if retained != nil {
+			batch.Edit(shard, func(record *statepb.Catalog) { record.NeededLog = retained })
 		}
 		setState(batch, shard, state)
 	})

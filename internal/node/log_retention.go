@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -56,19 +57,22 @@ func (t *logTruncator) releaseLog() {
 			r.FlushThrough(blocker.Through)
 		}
 	}
-	forcedIndexes := map[ids.ShardID]ids.Index{}
+	blockers, forcedIndexes := log.ListBlockers(plan.KeepBytes), map[ids.ShardID]ids.Index{}
 	for _, blocker := range log.ListBlockers(plan.HoldBytes) {
 		forcedIndexes[blocker.Shard] = blocker.Through
 	}
+	for _, retained := range t.node.shared.Catalog.ListRetainedLogs() {
+		t.releaseRetainedLog(retained, forcedIndexes[retained.Group], plan.IsDiskLow && slices.ContainsFunc(blockers, func(blocker raftlog.Blocker) bool {
+			return blocker.Shard == retained.Group
+		}))
+	}
 	isAnyHeld := false
-	for _, blocker := range log.ListBlockers(plan.KeepBytes) {
+	for _, blocker := range blockers {
 		isAnyHeld = isAnyHeld || t.isHeld(blocker.Shard)
 		request := retention.Request{Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow}
 		if r := t.node.replicas.get(blocker.Shard); r != nil {
 			r.ReleaseLog(request, plan.IsOverLimit)
-		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetRetainedLog() != nil {
-			t.releaseRetainedLog(blocker.Shard, request)
-		} else if record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
+		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
 			t.node.replicas.requestLogRelease(record)
 		}
 	}
@@ -123,30 +127,46 @@ func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	}
 }
 
-// releaseRetainedLog is Replica.ReleaseLog for the entries that a tombstone keeps for watches and for the archive.
-func (t *logTruncator) releaseRetainedLog(shard ids.ShardID, request retention.Request) {
+// releaseRetainedLog drops the entries through forced, those that neither watches nor the archive need, or with needsSpace all.
+func (t *logTruncator) releaseRetainedLog(retained catalog.RetainedLog, forced ids.Index, needsSpace bool) {
 	shared := t.node.shared
-	now, log := shared.Peers.ClusterTime(), shared.Log.Group(shard)
-	archivedIndex := uint64(t.node.archiver.GetArchivedIndex(shard, shared.Catalog.Get(shard).GetRetainedLog().GetArchive()))
-	shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-		retained := batch.Get(shard).RetainedLog
-		first, _ := log.FirstIndex()
-		unneeded := archivedIndex
-		if now <= ids.Timestamp(retained.GetExpiresAtMicros()) {
-			unneeded = min(unneeded, retained.GetSinceIndex())
-		}
-		switch through := max(unneeded, uint64(request.ForcedThrough)); {
-		case retained == nil: // A new replica has replaced the tombstone.
-		case request.IsDiskLow || through >= retained.ThroughIndex:
-			batch.Edit(shard, func(record *statepb.Catalog) { record.RetainedLog = nil })
-			batch.Write(raftlog.Write{Shard: shard, Clear: true})
-		case through >= first:
-			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: ids.Index(through)})
-		}
-	})
+	unneeded := t.node.archiver.GetArchivedIndex(retained.Group, retained.Shard.ShardID(), retained.Archive)
+	if shared.Peers.ClusterTime() <= ids.Timestamp(retained.ExpiresAtMicros) {
+		unneeded = min(unneeded, ids.Index(retained.SinceIndex))
+	}
+	first, _ := shared.Log.Group(retained.Group).FirstIndex()
+	if through := max(unneeded, forced); needsSpace || uint64(through) >= retained.ThroughIndex {
+		shared.Catalog.Update(nil, func(batch *catalog.Batch) { batch.DeleteRetainedLog(retained.Group) })
+	} else if uint64(through) >= first {
+		shared.Log.Append(nil, raftlog.Write{Shard: retained.Group, TruncateThrough: through})
+	}
 }
 
-func (t *logTruncator) isHeld(shard ids.ShardID) bool {
-	r := t.node.replicas.get(shard)
-	return r != nil && r.IsLogHeld() || t.node.shared.Catalog.Get(shard).GetRetainedLog() != nil
+func (t *logTruncator) isHeld(group ids.ShardID) bool {
+	r := t.node.replicas.get(group)
+	return r != nil && r.IsLogHeld() || catalog.IsRetainedGroup(group)
+}
+
+// LogExtent is a shard's entries (After, Through] in the node's log. Those through Committed are known to be committed.
+type LogExtent struct {
+	Shard                     ids.ShardID
+	After, Committed, Through ids.Index
+}
+
+// ListLogExtents describes the logs of all replicas, and the retained ones.
+func (n *Node) ListLogExtents() (extents []LogExtent) {
+	addExtent := func(shard ids.ShardID, group *raftlog.Group, committed ids.Index) {
+		first, _ := group.FirstIndex()
+		if last := group.LastEntry().Index; uint64(last) >= first {
+			extents = append(extents, LogExtent{shard, ids.Index(first - 1), min(committed, last), last})
+		}
+	}
+	for _, shard := range n.shared.Catalog.Shards() {
+		group := n.shared.Log.Group(shard)
+		addExtent(shard, group, group.HardState().Commit)
+	}
+	for _, retained := range n.shared.Catalog.ListRetainedLogs() {
+		addExtent(retained.Shard.ShardID(), n.shared.Log.Group(retained.Group), ids.Index(retained.ThroughIndex))
+	}
+	return extents
 }

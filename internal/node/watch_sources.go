@@ -70,9 +70,10 @@ func (n *Node) answerWatchQuery(from ids.NodeID, query *peerpb.WatchQuery) {
 
 // offerWatchQuery returns STATUS_SERVED if the node's replica or retained log of shard will call done, and otherwise why not.
 func (n *Node) offerWatchQuery(shard ids.ShardID, query *peerpb.WatchQuery, done func(*peerpb.WatchReply)) peerpb.WatchReply_Status {
-	r, after := n.replicas.get(shard), ids.Index(query.AfterIndex)
+	r, after, refusal := n.replicas.get(shard), ids.Index(query.AfterIndex), peerpb.WatchReply_STATUS_ABSENT
 	switch record := n.shared.Catalog.Get(shard); {
 	case record == nil || shard == ids.SystemShard || !record.Shard.Range().Contains(query.Key):
+		return refusal
 	case n.replicas.isFenced(record): // The shard that replaces it does not continue its log.
 		return peerpb.WatchReply_STATUS_TRUNCATED
 	case r != nil:
@@ -81,17 +82,20 @@ func (n *Node) offerWatchQuery(shard ids.ShardID, query *peerpb.WatchQuery, done
 			r.ServeWatchQuery(query, done)
 			return peerpb.WatchReply_STATUS_SERVED
 		} else if isTruncated {
-			return peerpb.WatchReply_STATUS_TRUNCATED
+			refusal = peerpb.WatchReply_STATUS_TRUNCATED
 		}
 	case !isTombstone(record):
-		return peerpb.WatchReply_STATUS_UNAVAILABLE
-	case !query.IsStart() && query.AfterIndex < record.RetainedLog.GetThroughIndex() && !n.replicas.precedesLog(shard, after):
-		source := changefeed.Source{
-			Shard: record.Shard, Log: n.shared.Log.Group(shard),
-			Since: ids.Index(record.RetainedLog.SinceIndex), Through: ids.Index(record.RetainedLog.ThroughIndex),
-		}
-		n.shared.Runtime.Go(func() { done(source.ReadChanges(query)) })
-		return peerpb.WatchReply_STATUS_SERVED
+		refusal = peerpb.WatchReply_STATUS_UNAVAILABLE
 	}
-	return peerpb.WatchReply_STATUS_ABSENT
+	for _, retained := range slices.Backward(n.shared.Catalog.ListRetainedLogs()) {
+		if retained.Shard.ShardID() == shard && !query.IsStart() && query.AfterIndex < retained.ThroughIndex && !n.replicas.precedesLog(retained.Group, after) {
+			source := changefeed.Source{
+				Shard: retained.Shard, Log: n.shared.Log.Group(retained.Group),
+				Since: ids.Index(retained.SinceIndex), Through: ids.Index(retained.ThroughIndex),
+			}
+			n.shared.Runtime.Go(func() { done(source.ReadChanges(query)) })
+			return peerpb.WatchReply_STATUS_SERVED
+		}
+	}
+	return refusal
 }

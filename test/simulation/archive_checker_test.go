@@ -29,11 +29,8 @@ const maxRestoreError = time.Second
 // archivedCluster is a cluster whose nodes share one store.
 type archivedCluster struct {
 	*Cluster
-	store       *objectstoretest.MemoryStore
-	hadFullDisk bool
-	// replicaIDs is keyed by shard and node. A node that gets a shard again loses its earlier log of it.
-	replicaIDs           map[[2]uint64]uint64
-	returnedReplicaCount int
+	store     *objectstoretest.MemoryStore
+	logCopies *logCopyTracker
 }
 
 func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
@@ -47,7 +44,7 @@ func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
 			configure(options)
 		}
 	}
-	return &archivedCluster{Cluster: NewCluster(t, options), store: store, replicaIDs: map[[2]uint64]uint64{}}
+	return &archivedCluster{Cluster: NewCluster(t, options), store: store, logCopies: newLogCopyTracker()}
 }
 
 func (c *archivedCluster) setArchive(config *pb.ArchiveConfig) {
@@ -65,16 +62,17 @@ func (c *archivedCluster) startArchive(retentionSeconds, baseIntervalSeconds uin
 	c.waitUntilArchived()
 }
 
-// getRestorableTime returns the time that the leaders report, or zero unless they report every key.
+// getRestorableTime returns the time that the leaders report, or zero unless every key can be restored to it.
 func (c *archivedCluster) getRestorableTime() ids.Timestamp {
-	restorable, unreported := ids.Timestamp(math.MaxInt64), keys.RangeSet{{}}
+	restorable, since, unreported := ids.Timestamp(math.MaxInt64), ids.Timestamp(0), keys.RangeSet{{}}
 	for _, m := range c.listRunningMachines() {
 		for _, shard := range m.Node().GetArchiveStatus().GetShards() {
 			restorable = min(restorable, ids.Timestamp(shard.Position.GetRestorableTimeMicros()))
+			since = max(since, ids.Timestamp(shard.Position.GetRestorableSinceMicros()))
 			unreported = unreported.Remove(keys.Range{Start: shard.Start, End: shard.End})
 		}
 	}
-	if len(unreported) > 0 {
+	if len(unreported) > 0 || restorable <= since {
 		return 0
 	}
 	return restorable
@@ -144,7 +142,8 @@ func (c *archivedCluster) checkRestores(first, last ids.Timestamp, restoreCount 
 	for range restoreCount {
 		at := first.Add(c.DrawDuration(0, last.Sub(first)))
 		restored, err := c.restoreAt(at, keys.Range{})
-		if errors.Is(err, pointintime.ErrGap) && c.mayHaveGap() {
+		if gap, isGap := errors.AsType[*pointintime.GapError](err); isGap {
+			require.NoError(c.t, c.logCopies.checkDestroyed(c.Machines, gap.Shard, gap.Index), "%v", err)
 			c.t.Log(err)
 			continue
 		}
@@ -165,25 +164,10 @@ func (c *archivedCluster) checkRestores(first, last ids.Timestamp, restoreCount 
 	c.RunFor(0)
 }
 
-func (c *archivedCluster) observeLogLosses() {
+func (c *archivedCluster) observeLogCopies() {
 	for _, m := range c.Machines {
-		c.hadFullDisk = c.hadFullDisk || m.isDiskFull
+		c.logCopies.observeMachine(m)
 	}
-	for _, route := range c.Routes().List(keys.Range{}) {
-		for _, member := range route.Shard.Replicas {
-			key := [2]uint64{route.Shard.Id, member.NodeId}
-			if previous := c.replicaIDs[key]; previous != 0 && previous < member.ReplicaId {
-				c.returnedReplicaCount++
-			}
-			c.replicaIDs[key] = max(c.replicaIDs[key], member.ReplicaId)
-		}
-	}
-}
-
-// mayHaveGap reports whether every copy of an entry may have been lost before its upload.
-// One full disk is enough, because the snapshots that its node then sends replace the others' logs.
-func (c *archivedCluster) mayHaveGap() bool {
-	return c.hadFullDisk || c.replacedDiskCount+c.returnedReplicaCount >= 2
 }
 
 func (c *archivedCluster) requireLatestStateIsFinal(at ids.Timestamp) {

@@ -78,7 +78,6 @@ type Cluster struct {
 	surgeUntil, idleUntil time.Duration
 	rangeHistory          rangehistory.History
 	openRequestCount      int
-	replacedDiskCount     int
 	hasLostStore          bool
 	hasRecoveredShards    bool
 	splitIDs              []uint64 // of the splits that commands began

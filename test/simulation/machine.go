@@ -54,6 +54,7 @@ type Machine struct {
 	syncsUntilFailure int
 	isLogCorrupt      bool
 	isDiskFull        bool
+	replacedDiskCount int
 	// foundingDisk is a copy of a founder's disk from just before it was initialized.
 	foundingDisk *sim.Disk
 	// unusedTokens stands for that field of the FORMATION file.
@@ -181,7 +182,7 @@ func (m *Machine) Stop(done func()) {
 func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	m.Kill()
 	m.cluster.Logf("%s: replace disk", m.Name)
-	m.cluster.replacedDiskCount++
+	m.replacedDiskCount++
 	m.Disk, m.isDiskFull, m.isLogCorrupt = backup, false, false
 	backup.SetFreeBytes(sim.DiskBytes)
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/finchline/splitkv/internal/platform/objectstore/objectstoretest"
 	"github.com/finchline/splitkv/internal/shard/piece"
 	"github.com/finchline/splitkv/internal/tools/pointintime"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const (
@@ -42,7 +41,7 @@ func TestRestoresMatchHistoryUnderRandomFaults(t *testing.T) {
 				c.store.IsUnavailable.Store(c.drawChance(0.2))
 				c.store.LosesReplies.Store(c.drawChance(0.2))
 			})
-			c.repeat(100*time.Millisecond, &c.isHealed, c.observeLogLosses)
+			c.repeat(10*time.Millisecond, new(false), c.observeLogCopies)
 			injectRandomFaults(c.Cluster)
 			last := c.Now()
 			c.store.IsUnavailable.Store(false)
@@ -139,7 +138,7 @@ func TestArchiveCatchesUpFromRemovedReplicasAfterOutage(t *testing.T) {
 	}
 }
 
-func TestKnownBugArchiveHasGapWhenAllReplicasMoveAwayAndBack(t *testing.T) {
+func TestArchiveHasNoGapWhenAllReplicasMoveAwayAndBack(t *testing.T) {
 	t.Parallel()
 	c := newArchivedCluster(t, Options{Seed: *firstSeed, NodeCount: 6})
 	c.startArchive(secondsPerDay, secondsPerDay)
@@ -154,12 +153,26 @@ func TestKnownBugArchiveHasGapWhenAllReplicasMoveAwayAndBack(t *testing.T) {
 	c.store.IsUnavailable.Store(false)
 	c.waitUntilArchived()
 	c.requireRestoredValue(0, "p02#a", "during")
-	_, err := c.restoreAt(during, keys.Range{})
-	hasGap := errors.Is(err, pointintime.ErrGap)
-	if !hasGap {
-		c.requireRestoredValue(during, "p02#a", "during")
+	c.requireRestoredValue(during, "p02#a", "during")
+	require.Len(t, c.store.ListObjects("bases/"), 1)
+}
+
+func TestBaseFollowsGapPromptlyDespiteSplits(t *testing.T) {
+	t.Parallel()
+	c := newArchivedCluster(t, Options{Seed: *firstSeed, Configure: func(options *node.Options) { options.Config.LogHoldBytes = 256 << 10 }})
+	c.startArchive(secondsPerDay, secondsPerDay)
+	c.store.IsUnavailable.Store(true)
+	c.putValue("p09#a", "during")
+	c.writeLog("p01#a")
+	c.store.IsUnavailable.Store(false)
+	start := c.Elapsed()
+	for _, key := range []string{"p04#", "p08#"} {
+		c.RunFor(5 * time.Second)
+		c.Split(key, pb.Cut_CUT_LINK)
 	}
-	knownbugs.ExpectFailure(t, "ARCHIVE-1", hasGap, fmt.Sprint(err))
+	c.waitUntilArchived()
+	require.Less(t, c.Elapsed()-start, 3*maxArchiveLag)
+	c.requireRestoredValue(0, "p09#a", "during")
 }
 
 func TestOutageBeyondLogLimitLeavesGapAndNewBase(t *testing.T) {

@@ -5,11 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // maxSourceChangeLag is far below the timeouts of a watch's queries.
@@ -53,7 +49,7 @@ func TestWatchLeavesAKilledLeaderPromptly(t *testing.T) {
 	}, withNodeCount(4), withUniformDisks)
 }
 
-func TestKnownBugCursorIsLostWhenAllReplicasMoveAwayAndBack(t *testing.T) {
+func TestCursorSurvivesMovesOfAllReplicasAwayAndBack(t *testing.T) {
 	s := newScenario(t, 1, []scenarioOption{withNodeCount(4), withLogHoldBytes(1 << 30)})
 	w := s.establishWatch(s.leader, &pb.WatchRequest{})
 	w.Disconnect()
@@ -64,5 +60,7 @@ func TestKnownBugCursorIsLostWhenAllReplicasMoveAwayAndBack(t *testing.T) {
 	}
 	w.Connect()
 	s.RunUntil(func() bool { return w.Err != nil || len(w.Events) > 0 }, time.Minute)
-	knownbugs.ExpectFailure(t, "WATCH-1", status.Code(w.Err) == codes.OutOfRange, fmt.Sprint(w.Err))
+	s.NoError(w.Err)
+	s.NotEmpty(w.Events)
+	checkWatchers(s.Cluster, w)
 }

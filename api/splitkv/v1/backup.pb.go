@@ -404,8 +404,10 @@ type ArchivePosition struct {
 	BaseTimeMicros int64  `protobuf:"varint,6,opt,name=base_time_micros,json=baseTimeMicros,proto3" json:"base_time_micros,omitempty"`
 	// The shard's keys can be restored to the moment before this time. Zero until the first base is usable.
 	RestorableTimeMicros int64 `protobuf:"varint,7,opt,name=restorable_time_micros,json=restorableTimeMicros,proto3" json:"restorable_time_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The time of the first base, or of the last that followed missing entries.
+	RestorableSinceMicros int64 `protobuf:"varint,8,opt,name=restorable_since_micros,json=restorableSinceMicros,proto3" json:"restorable_since_micros,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ArchivePosition) Reset() {
@@ -483,6 +485,13 @@ func (x *ArchivePosition) GetBaseTimeMicros() int64 {
 func (x *ArchivePosition) GetRestorableTimeMicros() int64 {
 	if x != nil {
 		return x.RestorableTimeMicros
+	}
+	return 0
+}
+
+func (x *ArchivePosition) GetRestorableSinceMicros() int64 {
+	if x != nil {
+		return x.RestorableSinceMicros
 	}
 	return 0
 }
@@ -571,10 +580,12 @@ func (x *NodeArchiveStatus) GetUploadedBytes() uint64 {
 
 // Span is the entries (after_index, through_index] of a shard's log.
 type ArchivePosition_Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	ThroughIndex  uint64                 `protobuf:"varint,3,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ShardId      uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	AfterIndex   uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	ThroughIndex uint64                 `protobuf:"varint,3,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	// How long leaders have seen no upload of missing entries, while the store was available.
+	StalledMicros int64 `protobuf:"varint,4,opt,name=stalled_micros,json=stalledMicros,proto3" json:"stalled_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +637,13 @@ func (x *ArchivePosition_Span) GetAfterIndex() uint64 {
 func (x *ArchivePosition_Span) GetThroughIndex() uint64 {
 	if x != nil {
 		return x.ThroughIndex
+	}
+	return 0
+}
+
+func (x *ArchivePosition_Span) GetStalledMicros() int64 {
+	if x != nil {
+		return x.StalledMicros
 	}
 	return 0
 }
@@ -725,7 +743,7 @@ const file_api_splitkv_v1_backup_proto_rawDesc = "" +
 	"\x15base_interval_seconds\x18\x04 \x01(\rR\x13baseIntervalSeconds\"H\n" +
 	"\x11SetArchiveRequest\x123\n" +
 	"\aarchive\x18\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"\x14\n" +
-	"\x12SetArchiveResponse\"\x96\x03\n" +
+	"\x12SetArchiveResponse\"\xf6\x03\n" +
 	"\x0fArchivePosition\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x04R\tarchiveId\x12\x1f\n" +
@@ -736,12 +754,14 @@ const file_api_splitkv_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"base_index\x18\x05 \x01(\x04R\tbaseIndex\x12(\n" +
 	"\x10base_time_micros\x18\x06 \x01(\x03R\x0ebaseTimeMicros\x124\n" +
-	"\x16restorable_time_micros\x18\a \x01(\x03R\x14restorableTimeMicros\x1ag\n" +
+	"\x16restorable_time_micros\x18\a \x01(\x03R\x14restorableTimeMicros\x126\n" +
+	"\x17restorable_since_micros\x18\b \x01(\x03R\x15restorableSinceMicros\x1a\x8e\x01\n" +
 	"\x04Span\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12#\n" +
-	"\rthrough_index\x18\x03 \x01(\x04R\fthroughIndex\"\xc7\x02\n" +
+	"\rthrough_index\x18\x03 \x01(\x04R\fthroughIndex\x12%\n" +
+	"\x0estalled_micros\x18\x04 \x01(\x03R\rstalledMicros\"\xc7\x02\n" +
 	"\x11NodeArchiveStatus\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x04R\tarchiveId\x12;\n" +

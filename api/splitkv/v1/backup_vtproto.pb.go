@@ -159,6 +159,7 @@ func (m *ArchivePosition_Span) CloneVT() *ArchivePosition_Span {
 	r.ShardId = m.ShardId
 	r.AfterIndex = m.AfterIndex
 	r.ThroughIndex = m.ThroughIndex
+	r.StalledMicros = m.StalledMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -181,6 +182,7 @@ func (m *ArchivePosition) CloneVT() *ArchivePosition {
 	r.BaseIndex = m.BaseIndex
 	r.BaseTimeMicros = m.BaseTimeMicros
 	r.RestorableTimeMicros = m.RestorableTimeMicros
+	r.RestorableSinceMicros = m.RestorableSinceMicros
 	if rhs := m.MissingSpans; rhs != nil {
 		tmpContainer := make([]*ArchivePosition_Span, len(rhs))
 		for k, v := range rhs {
@@ -420,6 +422,9 @@ func (this *ArchivePosition_Span) EqualVT(that *ArchivePosition_Span) bool {
 	if this.ThroughIndex != that.ThroughIndex {
 		return false
 	}
+	if this.StalledMicros != that.StalledMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -469,6 +474,9 @@ func (this *ArchivePosition) EqualVT(that *ArchivePosition) bool {
 		return false
 	}
 	if this.RestorableTimeMicros != that.RestorableTimeMicros {
+		return false
+	}
+	if this.RestorableSinceMicros != that.RestorableSinceMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -900,6 +908,11 @@ func (m *ArchivePosition_Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalledMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMicros))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ThroughIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughIndex))
 		i--
@@ -947,6 +960,11 @@ func (m *ArchivePosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestorableSinceMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestorableSinceMicros))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.RestorableTimeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestorableTimeMicros))
@@ -1254,6 +1272,9 @@ func (m *ArchivePosition_Span) SizeVT() (n int) {
 	if m.ThroughIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThroughIndex))
 	}
+	if m.StalledMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalledMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1287,6 +1308,9 @@ func (m *ArchivePosition) SizeVT() (n int) {
 	}
 	if m.RestorableTimeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestorableTimeMicros))
+	}
+	if m.RestorableSinceMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestorableSinceMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2137,6 +2161,25 @@ func (m *ArchivePosition_Span) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMicros", wireType)
+			}
+			m.StalledMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2332,6 +2375,25 @@ func (m *ArchivePosition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestorableTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestorableSinceMicros", wireType)
+			}
+			m.RestorableSinceMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestorableSinceMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3502,6 +3564,25 @@ func (m *ArchivePosition_Span) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMicros", wireType)
+			}
+			m.StalledMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3697,6 +3778,25 @@ func (m *ArchivePosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestorableTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestorableSinceMicros", wireType)
+			}
+			m.RestorableSinceMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestorableSinceMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

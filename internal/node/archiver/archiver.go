@@ -64,11 +64,11 @@ type Log struct {
 type Host interface {
 	GetConfig() *pb.ArchiveConfig
 	ReadClusterTime() (now ids.Timestamp, isConfirmed bool)
-	// ListShards returns, in order, the user shards of which the node has a log.
-	ListShards() []ids.ShardID
+	// ListLogs returns, in order, the node's log groups of user shards. That of a replica has its shard's ID.
+	ListLogs() []ids.ShardID
 	IsLeader(ids.ShardID) bool
 	// ReadLog calls visit at most once, from another task.
-	ReadLog(shard ids.ShardID, visit func(Log))
+	ReadLog(group ids.ShardID, visit func(Log))
 	// LogPosition tries to replace a shard's position.
 	LogPosition(shard ids.ShardID, position *pb.ArchivePosition)
 	// ReadShard opens a snapshot of a shard that the node leads.
@@ -131,6 +131,7 @@ func (s *schedule) isDue(now time.Duration) bool { return !s.isRunning && now >=
 
 type shardTask struct {
 	schedule
+	group ids.ShardID
 	// log is the latest reading, and wasLeader the role at the last tick.
 	log       Log
 	wasLeader bool
@@ -162,7 +163,7 @@ func (a *Archiver) Tick() {
 	if config == nil {
 		return
 	}
-	shards, now := a.Host.ListShards(), a.Runtime.Elapsed()
+	shards, now := a.Host.ListLogs(), a.Runtime.Elapsed()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.isClosed {
@@ -175,7 +176,7 @@ func (a *Archiver) Tick() {
 	})
 	for _, id := range shards {
 		if s.shards[id] == nil {
-			s.shards[id] = &shardTask{}
+			s.shards[id] = &shardTask{group: id}
 		}
 		task, isLeader := s.shards[id], a.Host.IsLeader(id)
 		if task.isDue(now) || !task.isRunning && isLeader != task.wasLeader {
@@ -310,7 +311,7 @@ func (a *Archiver) startStepLocked(s *session, task *shardTask) {
 			a.Host.LogPosition(current.Shard.ShardID(), task.log.Position)
 		}
 		if current.hasBacklog {
-			a.Host.ReadLog(current.Shard.ShardID(), func(log Log) { a.receiveLog(s, task, log) })
+			a.Host.ReadLog(task.group, func(log Log) { a.receiveLog(s, task, log) })
 		} else if current.isWaiting {
 			task.nextTime = min(task.nextTime, current.now+uploadInterval/2-TickInterval/2)
 		}
@@ -343,17 +344,17 @@ func (a *Archiver) startRetentionLocked(s *session) {
 	}, func(error) { s.retention.nextTime = a.Runtime.Elapsed() + min(retention/4, maxInterval) })
 }
 
-// GetArchivedIndex returns the index through which the archive needs nothing of a final log with the given position.
-func (a *Archiver) GetArchivedIndex(shard ids.ShardID, position *pb.ArchivePosition) ids.Index {
+// GetArchivedIndex returns the index through which the archive needs nothing of group, a final log of shard with the given position.
+func (a *Archiver) GetArchivedIndex(group, shard ids.ShardID, position *pb.ArchivePosition) ids.Index {
 	if position == nil || position.ArchiveId < a.Host.GetConfig().GetId() {
 		return math.MaxUint64
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.session == nil || a.session.shards[shard] == nil {
+	if a.session == nil || a.session.shards[group] == nil {
 		return position.GetCompleteIndex(shard)
 	}
-	return max(position.GetCompleteIndex(shard), a.session.shards[shard].uploader.filledIndex)
+	return max(position.GetCompleteIndex(shard), a.session.shards[group].uploader.filledIndex)
 }
 
 // GetStatus returns nil unless an archive runs.

@@ -38,7 +38,7 @@ func (a *Archiver) findDueBase(s *session) (due *shardTask) {
 			continue
 		}
 		var baseTime ids.Timestamp
-		if position.HasBase() {
+		if position.HasBase() && !isStalledAfterBase(position, newBaseTimeout) {
 			baseTime = ids.Timestamp(position.BaseTimeMicros)
 		}
 		if baseTime < oldest {

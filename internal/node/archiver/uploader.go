@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,8 @@ const (
 	minSegmentBytes = 16 << 10
 	// A follower uploads once its leader has logged no progress for takeoverTimeout.
 	takeoverTimeout = 3 * uploadInterval
-	// A leader gives missing entries up after maxFailedPollCount listings, a second or more apart, that show no progress.
-	maxFailedPollCount = 60
+	// Once the upload of missing entries has stalled for newBaseTimeout, the shard gets a new base. After gapTimeout they are given up.
+	newBaseTimeout, gapTimeout = takeoverTimeout + 2*uploadInterval, time.Minute
 )
 
 // uploader is what a node remembers of one shard between steps.
@@ -33,15 +34,16 @@ type uploader struct {
 	lastSegment      archive.SegmentName
 	lastSegmentBytes int
 	// replaced is deleted one step late, so that a reader that has listed it probably finds it.
-	replaced        *archive.SegmentName
-	failedPollCount int
+	replaced *archive.SegmentName
+	// pollTime is the time of the last step if that found entries missing, and otherwise zero. So an outage is no part of a stall.
+	pollTime time.Duration
 
 	// The archive needs none of this node's entries through filledIndex. Another node last raised that at progressTime.
 	filledIndex  ids.Index
 	progressTime time.Duration
 }
 
-// step uploads at most one segment of a shard.
+// step uploads the next segment of a log.
 type step struct {
 	uploader
 	Log
@@ -58,11 +60,12 @@ type step struct {
 }
 
 func (s *step) run(ctx context.Context) (err error) {
-	wasCurrent := s.isCurrent
+	wasCurrent, sincePoll := s.isCurrent, min(s.now-cmp.Or(s.pollTime, s.now), uploadInterval)
+	s.pollTime = 0
 	if s.isCurrent, s.Position = false, s.Position.CloneVT(); !s.IsLeader {
 		err = s.fillArchive(ctx, wasCurrent)
 	} else if err = s.extendArchive(ctx, wasCurrent); err == nil {
-		err = s.pollMissingSpans(ctx)
+		err = s.pollMissingSpans(ctx, sincePoll)
 	}
 	if err == nil || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) { // The next step sees the new log.
 		return nil
@@ -87,7 +90,7 @@ func (s *step) uploadSegment(ctx context.Context, after ids.Index) (archive.Segm
 	}
 	name, byteCount, err := s.archive.WriteSegment(ctx, s.Shard.ShardID(), entries, children)
 	if err == nil {
-		s.uploadedBytes, s.hasBacklog = byteCount, hasBacklog
+		s.uploadedBytes, s.hasBacklog = s.uploadedBytes+byteCount, s.hasBacklog || hasBacklog
 	}
 	return name, err
 }
@@ -128,40 +131,68 @@ func (s *step) extendArchive(ctx context.Context, wasCurrent bool) error {
 	return nil
 }
 
-func (s *step) pollMissingSpans(ctx context.Context) error {
-	position := s.Position
+// pollMissingSpans removes the entries that have arrived from the missing spans. elapsed is the time since the last poll.
+func (s *step) pollMissingSpans(ctx context.Context, elapsed time.Duration) error {
+	position, hasProgress := s.Position, false
 	for _, span := range position.MissingSpans {
+		if err := s.fillSpan(ctx, span); err != nil {
+			return err
+		}
 		chain, err := s.archive.ListChain(ctx, ids.ShardID(span.ShardId), ids.Index(span.AfterIndex), math.MaxInt64)
 		if err != nil {
 			return err
 		}
-		if uint64(chain.Through) > span.AfterIndex {
-			span.AfterIndex, s.failedPollCount = uint64(chain.Through), 0
+		// A node uploads its log in order, so a span may be waiting for an earlier one.
+		hasProgress = hasProgress || uint64(chain.Through) > span.AfterIndex
+		if span.AfterIndex, span.StalledMicros = uint64(chain.Through), span.StalledMicros+elapsed.Microseconds(); hasProgress {
+			span.StalledMicros = 0
 		}
 	}
 	position.MissingSpans = slices.DeleteFunc(position.MissingSpans, func(span *pb.ArchivePosition_Span) bool {
-		if span.AfterIndex < span.ThroughIndex && s.failedPollCount >= maxFailedPollCount {
-			s.logger.Warn("the archive has a gap, after which the shard needs a new base",
+		if span.AfterIndex < span.ThroughIndex && span.StalledMicros >= gapTimeout.Microseconds() {
+			s.logger.Warn("the archive has a gap",
 				"shard", s.Shard.Id, "log_of_shard", span.ShardId, "after_index", span.AfterIndex, "through_index", span.ThroughIndex)
 			position.SinceIndex = max(position.SinceIndex, span.ThroughIndex)
 			return true
 		}
 		return span.AfterIndex >= span.ThroughIndex
 	})
-	if s.isWaiting, s.failedPollCount = len(position.MissingSpans) > 0, s.failedPollCount+1; !s.isWaiting {
-		s.failedPollCount = 0
+	if s.isWaiting = len(position.MissingSpans) > 0; s.isWaiting {
+		s.pollTime = s.now
 	}
 	return nil
+}
+
+// fillSpan uploads a segment of the entries that an earlier leader lacked, if this one has any.
+func (s *step) fillSpan(ctx context.Context, span *pb.ArchivePosition_Span) error {
+	after, through := max(ids.Index(span.AfterIndex), s.getLogStart()), min(ids.Index(span.ThroughIndex), s.Through)
+	if span.ShardId != s.Shard.Id || after >= through {
+		return nil
+	}
+	chain, err := s.archive.ListChain(ctx, s.Shard.ShardID(), after, math.MaxInt64)
+	if err == nil && chain.Through < through {
+		_, err = s.uploadSegment(ctx, chain.Through)
+	}
+	return err
+}
+
+// isStalledAfterBase reports whether entries after position's base have been missing for at least duration.
+func isStalledAfterBase(position *pb.ArchivePosition, duration time.Duration) bool {
+	return slices.ContainsFunc(position.MissingSpans, func(span *pb.ArchivePosition_Span) bool {
+		return span.ThroughIndex > position.BaseIndex && span.StalledMicros >= duration.Microseconds()
+	})
 }
 
 // finishPosition returns the position that a leader logs after its step, even a failed one.
 func (s *step) finishPosition(finishedBase archive.BaseName) *pb.ArchivePosition {
 	position := s.Position
 	if uint64(finishedBase.Index) > position.BaseIndex {
+		if !position.HasBase() || isStalledAfterBase(position, 0) {
+			position.RestorableSinceMicros = int64(finishedBase.Time)
+		}
 		position.BaseIndex, position.BaseTimeMicros = uint64(finishedBase.Index), int64(finishedBase.Time)
 	}
-	followsBase := func(span *pb.ArchivePosition_Span) bool { return span.ThroughIndex > position.BaseIndex }
-	if position.HasBase() && int64(s.archivedTime) > position.BaseTimeMicros && !slices.ContainsFunc(position.MissingSpans, followsBase) {
+	if position.HasBase() && int64(s.archivedTime) > position.BaseTimeMicros && !isStalledAfterBase(position, 0) {
 		position.RestorableTimeMicros = int64(s.archivedTime)
 	}
 	s.isWaiting = s.isWaiting || position.RestorableTimeMicros == 0

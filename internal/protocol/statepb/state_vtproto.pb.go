@@ -438,7 +438,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.RecoveredThroughIndex = m.RecoveredThroughIndex
 	r.MissedCutoverEpoch = m.MissedCutoverEpoch
 	r.Damage = m.Damage
-	r.RetainedLog = m.RetainedLog.CloneVT()
+	r.NeededLog = m.NeededLog.CloneVT()
 	r.LedTerm = m.LedTerm
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
@@ -1228,10 +1228,10 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 	if this.Damage != that.Damage {
 		return false
 	}
-	if !this.RetainedLog.EqualVT(that.RetainedLog) {
+	if this.LedTerm != that.LedTerm {
 		return false
 	}
-	if this.LedTerm != that.LedTerm {
+	if !this.NeededLog.EqualVT(that.NeededLog) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2461,24 +2461,24 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedTerm))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.RetainedLog != nil {
-		size, err := m.RetainedLog.MarshalToSizedBufferVT(dAtA[:i])
+	if m.NeededLog != nil {
+		size, err := m.NeededLog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x4
+		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xb2
+		dAtA[i] = 0x82
+	}
+	if m.LedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedTerm))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Damage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Damage))
@@ -3395,12 +3395,12 @@ func (m *Catalog) SizeVT() (n int) {
 	if m.Damage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Damage))
 	}
-	if m.RetainedLog != nil {
-		l = m.RetainedLog.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.LedTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedTerm))
+	}
+	if m.NeededLog != nil {
+		l = m.NeededLog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5977,9 +5977,28 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 70:
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
+			}
+			m.LedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededLog", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6006,32 +6025,13 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RetainedLog == nil {
-				m.RetainedLog = &RetainedLog{}
+			if m.NeededLog == nil {
+				m.NeededLog = &RetainedLog{}
 			}
-			if err := m.RetainedLog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.NeededLog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
-			}
-			m.LedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9317,9 +9317,28 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 70:
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
+			}
+			m.LedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededLog", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9346,32 +9365,13 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RetainedLog == nil {
-				m.RetainedLog = &RetainedLog{}
+			if m.NeededLog == nil {
+				m.NeededLog = &RetainedLog{}
 			}
-			if err := m.RetainedLog.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.NeededLog.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
-			}
-			m.LedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

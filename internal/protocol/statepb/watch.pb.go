@@ -86,7 +86,7 @@ func (x *WatchLease) GetExpiresAtMicros() int64 {
 	return 0
 }
 
-// RetainedLog describes the applied entries that a tombstone keeps for watches and for the archive.
+// RetainedLog describes the applied entries that a node keeps without their replica, for watches and for the archive.
 type RetainedLog struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SinceIndex      uint64                 `protobuf:"varint,1,opt,name=since_index,json=sinceIndex,proto3" json:"since_index,omitempty"`
@@ -95,6 +95,7 @@ type RetainedLog struct {
 	Archive         *v1.ArchivePosition    `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	// With archive, if through_index is a cutover.
 	Children      []*v1.Shard `protobuf:"bytes,161,rep,name=children,proto3" json:"children,omitempty"`
+	Shard         *v1.Shard   `protobuf:"bytes,162,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *RetainedLog) GetArchive() *v1.ArchivePosition {
 func (x *RetainedLog) GetChildren() []*v1.Shard {
 	if x != nil {
 		return x.Children
+	}
+	return nil
+}
+
+func (x *RetainedLog) GetShard() *v1.Shard {
+	if x != nil {
+		return x.Shard
 	}
 	return nil
 }
@@ -337,14 +345,15 @@ const file_internal_protocol_statepb_watch_proto_rawDesc = "" +
 	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\x1a/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xe7\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x91\x02\n" +
 	"\vRetainedLog\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12#\n" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12*\n" +
 	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\x126\n" +
 	"\aarchive\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionR\aarchive\x12.\n" +
-	"\bchildren\x18\xa1\x01 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\"\xa6\x01\n" +
+	"\bchildren\x18\xa1\x01 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\x12(\n" +
+	"\x05shard\x18\xa2\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\xa6\x01\n" +
 	"\vWatchCursor\x12D\n" +
 	"\tpositions\x18\x01 \x03(\v2&.splitkv.state.v1.WatchCursor.PositionR\tpositions\x1aQ\n" +
 	"\bPosition\x12\x14\n" +
@@ -378,12 +387,13 @@ var file_internal_protocol_statepb_watch_proto_depIdxs = []int32{
 	3, // 0: splitkv.state.v1.WatchLease.ranges:type_name -> splitkv.state.v1.WatchLease.Range
 	5, // 1: splitkv.state.v1.RetainedLog.archive:type_name -> splitkv.v1.ArchivePosition
 	6, // 2: splitkv.state.v1.RetainedLog.children:type_name -> splitkv.v1.Shard
-	4, // 3: splitkv.state.v1.WatchCursor.positions:type_name -> splitkv.state.v1.WatchCursor.Position
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: splitkv.state.v1.RetainedLog.shard:type_name -> splitkv.v1.Shard
+	4, // 4: splitkv.state.v1.WatchCursor.positions:type_name -> splitkv.state.v1.WatchCursor.Position
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_watch_proto_init() }

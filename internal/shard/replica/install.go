@@ -73,6 +73,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 			record.Directory = installation.Name
 			record.MarkDurable()
 		})
+		batch.RetainLog(r.shardID, r.describeNeededLog(&r.applied.Applied))
 		batch.Write(write)
 	})
 	r.group.log.SetTruncatedChecksum(state.Entry, state.EntryChecksum)

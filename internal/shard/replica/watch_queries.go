@@ -182,14 +182,17 @@ func (w *watchQueries) close() {
 
 // DescribeRetainedLog returns what watches and the archive may need of the log, or nil. Only the done callback of Close may call it.
 func (r *Replica) DescribeRetainedLog() *statepb.RetainedLog {
-	applied := &r.applier.Applied
+	return r.describeNeededLog(&r.applier.Applied)
+}
+
+func (r *Replica) describeNeededLog(applied *statemachine.Applied) *statepb.RetainedLog {
 	if applied.WatchLease == nil && applied.Archive == nil {
 		return nil
 	}
 	source := changefeed.NewSource(applied, nil)
 	retained := &statepb.RetainedLog{
 		SinceIndex: uint64(source.Since), ThroughIndex: uint64(min(source.Through, r.group.log.LastEntry().Index)),
-		ExpiresAtMicros: applied.WatchLease.GetExpiresAtMicros(), Archive: applied.Archive,
+		ExpiresAtMicros: applied.WatchLease.GetExpiresAtMicros(), Archive: applied.Archive, Shard: applied.Shard,
 	}
 	if applied.Archive != nil && retained.ThroughIndex == uint64(source.Through) {
 		retained.Children = applied.ListChildren()

@@ -30,12 +30,23 @@ type Catalog struct {
 	mu       sync.RWMutex
 	identity *statepb.Identity
 	records  map[ids.ShardID]*statepb.Catalog
+
+	retainedLogs []RetainedLog
+	// lastRetainedGroup grows no faster than the log's position, so no restart reuses a group.
+	lastRetainedGroup ids.ShardID
 }
 
 // Load reads the catalog from log. It refuses a disk version above maxClusterVersion.
 func Load(log *raftlog.Log, maxClusterVersion ids.ClusterVersion) (*Catalog, error) {
 	c := &Catalog{log: log, identity: &statepb.Identity{}, records: make(map[ids.ShardID]*statepb.Catalog)}
+	c.lastRetainedGroup = firstRetainedGroup + ids.ShardID(log.SyncedPosition())
 	for _, shard := range log.Shards() {
+		if IsRetainedGroup(shard) {
+			if err := c.loadRetainedLog(shard); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		var record interface {
 			UnmarshalVT([]byte) error
 			GetFormatVersion() uint32
@@ -135,7 +146,7 @@ func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 		hardState = raftlog.HardState{Term: start.Term}
 	}
 	hardState.Commit = start.Index
-	previous, isLogRetained := b.Get(shard).GetShard(), b.Get(shard).GetRetainedLog() != nil
+	previous, neededLog := b.Get(shard).GetShard(), b.Get(shard).GetNeededLog()
 	b.catalog.records[shard] = record
 	b.Edit(shard, func(record *statepb.Catalog) {
 		if previous.GetGeneration() > record.Shard.Generation {
@@ -143,7 +154,8 @@ func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 		}
 	})
 	write := raftlog.Write{Shard: shard, HardState: &hardState}
-	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term || isLogRetained {
+	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term {
+		b.RetainLog(shard, neededLog)
 		write.Reset = &start
 	} else {
 		hardState.Commit = max(start.Index, group.HardState().Commit)

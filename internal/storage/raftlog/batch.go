@@ -97,12 +97,14 @@ func (h *batchHeader) finishPayload(buffer []byte) []byte {
 
 // mutation is the stored form of a Write. A batch's payload is a series of them.
 type mutation struct {
-	shard     ids.ShardID
-	clear     bool
-	metadata  []byte
-	reset     *ids.EntryID
-	entries   []*raftpb.Entry
-	hardState *HardState
+	shard          ids.ShardID
+	moveTo         ids.ShardID
+	clear          bool
+	deleteMetadata bool
+	metadata       []byte
+	reset          *ids.EntryID
+	entries        []*raftpb.Entry
+	hardState      *HardState
 	// truncate includes the term, because a replay may start after that entry.
 	truncate *ids.EntryID
 
@@ -120,6 +122,8 @@ const (
 	flagEntries
 	flagHardState
 	flagTruncate
+	flagMove
+	flagDeleteMetadata // the only one beyond the varint's first byte
 	flagLimit
 )
 
@@ -145,8 +149,13 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 
 // appendTo appends the encoded m to buffer and its entries' extents to extents.
 func (m *mutation) appendTo(buffer []byte, extents []extent) ([]byte, []extent) {
-	buffer = append(appendNumbers(buffer, uint64(m.shard)), 0)
-	flagsOffset := len(buffer) - 1
+	buffer = appendNumbers(buffer, uint64(m.shard))
+	flagsOffset := len(buffer)
+	if m.deleteMetadata {
+		buffer = appendNumbers(buffer, flagDeleteMetadata)
+	} else {
+		buffer = append(buffer, 0)
+	}
 	if m.clear {
 		buffer[flagsOffset] |= flagClear
 	}
@@ -174,6 +183,10 @@ func (m *mutation) appendTo(buffer []byte, extents []extent) ([]byte, []extent) 
 	if m.truncate != nil {
 		buffer[flagsOffset] |= flagTruncate
 		buffer = appendNumbers(buffer, uint64(m.truncate.Term), uint64(m.truncate.Index))
+	}
+	if m.moveTo != 0 {
+		buffer[flagsOffset] |= flagMove
+		buffer = appendNumbers(buffer, uint64(m.moveTo))
 	}
 	return buffer, extents
 }
@@ -225,7 +238,7 @@ func (d *decoder) readLocations(slots []uncachedSlot) (m mutation, _ []uncachedS
 	start := d.offset
 	m.shard = ids.ShardID(d.readNumber())
 	flags := d.readNumber()
-	m.clear = flags&flagClear != 0
+	m.clear, m.deleteMetadata = flags&flagClear != 0, flags&flagDeleteMetadata != 0
 	if flags&flagMetadata != 0 {
 		m.metadata = d.readBytes()
 	}
@@ -247,6 +260,10 @@ func (d *decoder) readLocations(slots []uncachedSlot) (m mutation, _ []uncachedS
 	}
 	if flags&flagTruncate != 0 {
 		m.truncate = d.readEntryID()
+	}
+	if flags&flagMove != 0 {
+		m.moveTo = ids.ShardID(d.readNumber())
+		d.isMalformed = d.isMalformed || m.moveTo <= m.shard
 	}
 	if d.isMalformed || flags >= flagLimit {
 		return mutation{}, nil, fmt.Errorf("%w: malformed record at offset %d", ErrCorrupt, start)

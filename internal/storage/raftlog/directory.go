@@ -10,28 +10,29 @@ import (
 )
 
 const (
-	formatVersion  = 1
-	formatFileName = "FORMAT"
+	// A log keeps initialFormatVersion until its first move or deletion of metadata, which earlier releases would take for damage.
+	initialFormatVersion = 1
+	formatVersion        = 2
+	formatFileName       = "FORMAT"
 	// Every version starts the file with formatPrefix.
 	formatPrefix = "splitkv raft log version %d\n"
 	formatLayout = formatPrefix + "id %016x\n"
 )
 
-func encodeFormat(logID uint64) []byte {
-	content := fmt.Appendf(nil, formatLayout, formatVersion, logID)
+func encodeFormat(version, logID uint64) []byte {
+	content := fmt.Appendf(nil, formatLayout, version, logID)
 	return fmt.Appendf(content, "checksum %08x\n", computeChecksum(content))
 }
 
-func decodeFormat(content string) (logID uint64, err error) {
-	var version uint64
+func decodeFormat(content string) (version, logID uint64, err error) {
 	if _, err := fmt.Sscanf(content, formatPrefix, &version); err == nil && version > formatVersion {
-		return 0, fmt.Errorf("format version %d is newer than version %d, the latest that this binary reads",
+		return 0, 0, fmt.Errorf("format version %d is newer than version %d, the latest that this binary reads",
 			version, formatVersion)
 	}
-	if _, err := fmt.Sscanf(content, formatLayout, &version, &logID); err != nil || content != string(encodeFormat(logID)) {
-		return 0, fmt.Errorf("%w: file %s is damaged", ErrCorrupt, formatFileName)
+	if _, err := fmt.Sscanf(content, formatLayout, &version, &logID); err != nil || content != string(encodeFormat(version, logID)) {
+		return 0, 0, fmt.Errorf("%w: file %s is damaged", ErrCorrupt, formatFileName)
 	}
-	return logID, nil
+	return version, logID, nil
 }
 
 // readOrCreateFormat returns the log's ID. It creates the log if there is none.
@@ -45,7 +46,9 @@ func (s *segmentSet) readOrCreateFormat() (logID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return decodeFormat(string(content))
+	version, logID, err := decodeFormat(string(content))
+	s.hasLatestFormat = version == formatVersion
+	return logID, err
 }
 
 // createLog makes the first segment durable before the format file, so that a
@@ -74,8 +77,23 @@ func (s *segmentSet) createLog(formatPath string, logID uint64) error {
 	if err := diskio.SyncDirectory(s.fs, directory); err != nil {
 		return err
 	}
+	return s.writeFormat(formatPath, initialFormatVersion, logID)
+}
+
+// raiseFormat makes formatVersion durable.
+func (s *segmentSet) raiseFormat() error {
+	directory := s.log.options.Directory
+	err := s.writeFormat(s.fs.PathJoin(directory, formatFileName), formatVersion, s.log.id)
+	if err == nil {
+		err = diskio.SyncDirectory(s.fs, directory)
+	}
+	s.hasLatestFormat = err == nil
+	return err
+}
+
+func (s *segmentSet) writeFormat(formatPath string, version, logID uint64) error {
 	temporaryPath := formatPath + ".tmp"
-	if err := diskio.WriteFile(s.fs, temporaryPath, encodeFormat(logID), diskio.LogCategory); err != nil {
+	if err := diskio.WriteFile(s.fs, temporaryPath, encodeFormat(version, logID), diskio.LogCategory); err != nil {
 		return err
 	}
 	return s.fs.Rename(temporaryPath, formatPath)

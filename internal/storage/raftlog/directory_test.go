@@ -7,10 +7,10 @@ import (
 )
 
 func FuzzDecodeFormat(f *testing.F) {
-	f.Add(string(encodeFormat(1)))
+	f.Add(string(encodeFormat(formatVersion, 1)))
 	f.Fuzz(func(t *testing.T, content string) {
-		if logID, err := decodeFormat(content); err == nil {
-			require.Equal(t, content, string(encodeFormat(logID)))
+		if version, logID, err := decodeFormat(content); err == nil {
+			require.Equal(t, content, string(encodeFormat(version, logID)))
 		}
 	})
 }

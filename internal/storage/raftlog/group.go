@@ -55,6 +55,7 @@ type Group struct {
 	slots       []slot
 	sequence    uint64 // of the last mutation
 	endBytes    int64  // running total of entry sizes, from an arbitrary origin
+	moves       []entryMove
 
 	// droppedChecksum is that of droppedEntry, the last one that a truncation has dropped in this process or its replay.
 	droppedEntry    ids.EntryID
@@ -155,12 +156,14 @@ func (g *Group) dropEntries(last ids.EntryID) {
 // would leave a gap in the log, which is a bug in the caller.
 func (g *Group) applyWrite(write *Write) mutation {
 	m := mutation{
-		shard:     write.Shard,
-		clear:     write.Clear,
-		metadata:  bytes.Clone(write.Metadata),
-		reset:     clonePointer(write.Reset),
-		entries:   append([]*raftpb.Entry(nil), write.Entries...),
-		hardState: clonePointer(write.HardState),
+		shard:          write.Shard,
+		moveTo:         write.MoveTo,
+		clear:          write.Clear,
+		deleteMetadata: write.DeleteMetadata,
+		metadata:       bytes.Clone(write.Metadata),
+		reset:          clonePointer(write.Reset),
+		entries:        append([]*raftpb.Entry(nil), write.Entries...),
+		hardState:      clonePointer(write.HardState),
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -193,11 +196,14 @@ func clonePointer[T any](value *T) *T {
 func (g *Group) applyMutation(m *mutation) (isContiguous bool) {
 	g.sequence++
 	m.sequence = g.sequence
+	if m.moveTo != 0 {
+		g.moveEntries(g.log.getGroup(m.moveTo))
+	}
 	if m.clear {
 		g.hardState = HardState{}
 		g.dropEntries(ids.EntryID{})
 	}
-	if m.metadata != nil {
+	if m.deleteMetadata || m.metadata != nil {
 		g.metadata = m.metadata
 	}
 	if m.reset != nil {
@@ -306,14 +312,14 @@ func newEntryRun(group *Group, m *mutation) entryRun {
 
 // updateSlots calls update for each entry of the run that is still live.
 func (r entryRun) updateSlots(update func(indexInRun int, s *slot)) {
-	r.group.mu.Lock()
-	defer r.group.mu.Unlock()
+	owner := r.lockOwner()
+	defer owner.mu.Unlock()
 	for i := range r.count {
-		if s := r.group.getSlot(r.firstIndex + ids.Index(i)); s != nil && s.sequence == r.sequence {
+		if s := owner.getSlot(r.firstIndex + ids.Index(i)); s != nil && s.sequence == r.sequence {
 			update(i, s)
 		}
 	}
-	r.group.packEvictedSlots()
+	owner.packEvictedSlots()
 }
 
 // setLocation records that the run's data is in segment, at extents from baseOffset.

@@ -76,8 +76,13 @@ type HardState struct {
 type Write struct {
 	// Shard names the group. Shard 0 holds node-level metadata.
 	Shard ids.ShardID
+	// MoveTo, unless zero, names a new group that takes over all entries. It must be above every
+	// group so far, because a replay applies a segment in the order of the groups. Entries move only once.
+	MoveTo ids.ShardID
 	// Clear forgets the entries and the hard state. Metadata stays, as a tombstone.
 	Clear bool
+	// DeleteMetadata forgets the metadata. With Clear, nothing of the group remains.
+	DeleteMetadata bool
 	// Metadata, unless nil, replaces the group's opaque catalog record.
 	Metadata []byte
 	// Reset drops all entries. The log continues after this ID.

@@ -15,10 +15,12 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-const modelShardCount = 4
+// The groups from modelSourceCount on are the targets of moves.
+const modelSourceCount, modelShardCount = 4, 10
 
 // modelGroup is the naive counterpart of Group. Copies share no mutable state.
 type modelGroup struct {
+	isTarget  bool
 	metadata  []byte
 	hardState HardState
 	truncated ids.EntryID
@@ -34,7 +36,10 @@ func (m *modelGroup) getLastEntry() ids.EntryID {
 
 func (m *modelGroup) applyWrite(write Write) {
 	if write.Clear {
-		*m = modelGroup{metadata: m.metadata}
+		*m = modelGroup{isTarget: m.isTarget, metadata: m.metadata}
+	}
+	if write.DeleteMetadata {
+		m.metadata = nil
 	}
 	if write.Metadata != nil {
 		m.metadata = write.Metadata
@@ -146,9 +151,19 @@ func (c *modelChecker) appendRandomRecord() {
 	state := c.history[len(c.history)-1]
 	writes := make([]Write, c.random.IntN(4))
 	for i := range writes {
-		shard := c.random.IntN(modelShardCount)
+		usedCount := modelSourceCount
+		for usedCount < modelShardCount && state[usedCount].isTarget {
+			usedCount++
+		}
+		shard, target := c.random.IntN(usedCount), 0
+		if source := &state[shard]; shard < modelSourceCount && usedCount < modelShardCount && c.random.IntN(20) == 0 {
+			target = usedCount
+			state[target] = modelGroup{isTarget: true, truncated: source.truncated, entries: source.entries}
+			source.truncated, source.entries = ids.EntryID{}, nil
+		}
 		writes[i] = c.newRandomWrite(state[shard])
-		writes[i].Shard = ids.ShardID(shard)
+		writes[i].Shard, writes[i].MoveTo = ids.ShardID(shard), ids.ShardID(target)
+		writes[i].DeleteMetadata = c.random.IntN(20) == 0
 		state[shard].applyWrite(writes[i])
 	}
 	position := Position(len(c.history))

@@ -88,6 +88,21 @@ func TestTruncatedSegmentIsReported(t *testing.T) {
 	require.ErrorIs(t, h.tryOpen(), ErrCorrupt)
 }
 
+func TestFormatVersionRisesWithFirstMoveOrDeletion(t *testing.T) {
+	for _, write := range []Write{{Shard: 1, MoveTo: 2}, {Shard: 1, DeleteMetadata: true}} {
+		h := newHarness(t, 1)
+		for index, write := range []Write{{Shard: 1, Clear: true, Metadata: []byte("record")}, write} {
+			h.openLog()
+			h.log.Append(nil, write)
+			require.NoError(t, h.closeLog())
+			content, err := diskio.ReadFile(h.memory, path.Join(testDirectory, formatFileName))
+			require.NoError(t, err)
+			require.Contains(t, string(content), fmt.Sprintf(formatPrefix, initialFormatVersion+index))
+		}
+		require.NoError(t, h.tryOpen())
+	}
+}
+
 func TestFormatFileIsChecked(t *testing.T) {
 	h := newRecycledLog(t, 0)
 	h.flipBit(formatFileName, 35)
@@ -95,7 +110,7 @@ func TestFormatFileIsChecked(t *testing.T) {
 
 	h.writeFile(formatFileName, fmt.Appendf(nil, formatPrefix, formatVersion+1))
 	err := h.tryOpen()
-	require.ErrorContains(t, err, "format version 2 is newer")
+	require.ErrorContains(t, err, "format version 3 is newer")
 	require.NotErrorIs(t, err, ErrCorrupt, "a caller may discard a corrupt log")
 
 	require.NoError(t, h.memory.Remove(path.Join(testDirectory, formatFileName)))

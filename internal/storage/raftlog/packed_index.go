@@ -146,6 +146,9 @@ func (p *packedIndex) releaseBlocks(blocks []slotBlock) {
 func (p *packedIndex) relocate(shrunk *segment, extents extentMap) {
 	blocks := p.blocks[p.countBlocksBelow(shrunk.number):p.countBlocksBelow(shrunk.number+1)]
 	for i, old := range blocks {
+		if old.segment == shrunk { // It was relocated before a move.
+			continue
+		}
 		p.encodedBytes -= int64(len(old.encoded))
 		blocks[i].segment, blocks[i].endOffset, blocks[i].encoded = shrunk, 0, make([]byte, 0, len(old.encoded))
 		for index, s := range old.iterateSlots {

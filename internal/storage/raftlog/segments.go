@@ -29,6 +29,9 @@ type segmentSet struct {
 	fs    vfs.FS
 	queue *env.Queue
 
+	// After Open, only the writer uses hasLatestFormat.
+	hasLatestFormat bool
+
 	// shrinkCount is the number of shrinks that have been selected and have not ended.
 	shrinkCount atomic.Int32
 	// indexCount is the same for index files.

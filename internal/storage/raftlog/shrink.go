@@ -49,9 +49,7 @@ func (l *Log) ShrinkSegments(keepBytes int64, maySort bool) {
 			continue
 		}
 		live := extentMap{}
-		for _, g := range groups {
-			g.addLiveOffsets(live, old)
-		}
+		l.visitGroups(func(g *Group) { g.addLiveOffsets(live, old) })
 		s.shrinkCount.Add(1)
 		tasks = append(tasks, func() {
 			defer s.shrinkCount.Add(-1)
@@ -157,9 +155,7 @@ func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64
 }
 
 func (s *segmentSet) replaceSegment(old, shrunk *segment, live extentMap) {
-	for _, g := range s.log.listGroups() {
-		g.relocate(old, shrunk, live)
-	}
+	s.log.visitGroups(func(g *Group) { g.relocate(old, shrunk, live) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, segments := range [...][]*segment{s.obsolete, s.live} {

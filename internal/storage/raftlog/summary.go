@@ -60,12 +60,12 @@ func (s *segmentSummary) getMutations(shard ids.ShardID) *[]mutation {
 
 func (s *segmentSummary) addMutation(m *mutation, entries []uncachedSlot) {
 	mutations := s.getMutations(m.shard)
-	if len(*mutations) == 0 || m.clear || m.reset != nil || !(*mutations)[len(*mutations)-1].canAppend(entries) {
-		*mutations = append(*mutations, mutation{shard: m.shard, clear: m.clear, reset: m.reset})
+	if len(*mutations) == 0 || m.moveTo != 0 || m.clear || m.reset != nil || !(*mutations)[len(*mutations)-1].canAppend(entries) {
+		*mutations = append(*mutations, mutation{shard: m.shard, moveTo: m.moveTo, clear: m.clear, reset: m.reset})
 	}
 	merged := &(*mutations)[len(*mutations)-1]
-	if m.metadata != nil {
-		merged.metadata = bytes.Clone(m.metadata)
+	if m.deleteMetadata || m.metadata != nil {
+		merged.deleteMetadata, merged.metadata = m.deleteMetadata, bytes.Clone(m.metadata)
 	}
 	if len(entries) > 0 && merged.packed == nil {
 		merged.packed = &packedIndex{}

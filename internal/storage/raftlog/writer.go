@@ -33,7 +33,8 @@ type writer struct {
 	buffer  []byte
 	extents []extent // of its entries, in order, relative to buffer
 
-	isClosed bool
+	needsLatestFormat bool
+	isClosed          bool
 }
 
 func (w *writer) flush() {
@@ -78,7 +79,9 @@ func (w *writer) encodeBatch() {
 	buffer, extents := append(w.buffer[:0], zeroBlock[:batchHeaderBytes]...), w.extents[:0]
 	for _, r := range w.records {
 		for i := range r.mutations {
-			buffer, extents = r.mutations[i].appendTo(buffer, extents)
+			m := &r.mutations[i]
+			buffer, extents = m.appendTo(buffer, extents)
+			w.needsLatestFormat = w.needsLatestFormat || m.moveTo != 0 || m.deleteMetadata
 		}
 		w.header.Position = r.position
 		w.header.FirstSegment = max(w.header.FirstSegment, r.firstSegment)
@@ -100,6 +103,11 @@ func alignToBlock(buffer []byte) []byte {
 }
 
 func (w *writer) writeBatch() error {
+	if w.needsLatestFormat && !w.log.segments.hasLatestFormat {
+		if err := w.log.segments.raiseFormat(); err != nil {
+			return fmt.Errorf("raise the raft log's format to version %d: %w", formatVersion, err)
+		}
+	}
 	if _, err := w.file.WriteAt(w.buffer, w.header.Address.Offset); err != nil {
 		return fmt.Errorf("write raft log segment %s: %w", w.segment.number, err)
 	}

@@ -127,7 +127,7 @@ func GetArchiveStatus(ctx context.Context, admin *adminclient.Client) (*ArchiveS
 	result.IsRunning, result.Location, result.RetentionSeconds, result.BaseIntervalSeconds = true, config.Location, config.RetentionSeconds, config.BaseIntervalSeconds
 	var mutex sync.Mutex
 	var restorable keys.RangeSet
-	earliest, lagSeconds := int64(math.MaxInt64), 0.0
+	earliest, since, lagSeconds := int64(math.MaxInt64), int64(0), 0.0
 	_ = visitLiveNodes(cluster, func(node *pb.Node) error { // A silent node is part of the status.
 		response, err := admin.GetNode(ctx, &pb.GetNodeRequest{NodeId: node.Id})
 		mutex.Lock()
@@ -138,12 +138,13 @@ func GetArchiveStatus(ctx context.Context, admin *adminclient.Client) (*ArchiveS
 		for _, shard := range response.GetArchive().GetShards() {
 			if micros := shard.Position.GetRestorableTimeMicros(); micros != 0 && shard.Position.ArchiveId == config.Id {
 				restorable, earliest = restorable.Add(keys.Range{Start: shard.Start, End: shard.End}), min(earliest, micros)
+				since = max(since, shard.Position.RestorableSinceMicros)
 				result.RestorableShardCount, lagSeconds = min(result.RestorableShardCount+1, result.ShardCount), max(lagSeconds, response.Archive.LagSeconds)
 			}
 		}
 		return nil
 	})
-	if slices.Sort(result.Errors); len(restorable.ListGaps(keys.Range{})) == 0 {
+	if slices.Sort(result.Errors); len(restorable.ListGaps(keys.Range{})) == 0 && earliest > since {
 		result.RestorableThrough, result.LagSeconds = new(time.UnixMicro(earliest-1).UTC()), &lagSeconds
 	}
 	return result, ctx.Err()

@@ -36,6 +36,21 @@ var ErrNotArchived = errors.New("the time is not in the archive")
 // ErrGap means that a file is missing, or that the nodes had to drop entries that they could not upload.
 var ErrGap = fmt.Errorf("%w: the archive has a gap", piece.ErrCorrupt)
 
+// GapError is an ErrGap that begins with the entry Index of Shard.
+type GapError struct {
+	Shard      ids.ShardID
+	Index      ids.Index
+	Keys       keys.Range
+	Start, End ids.Timestamp
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("%v between %s and %s for keys %v, from entry %d of shard %d; the last time before it is %s",
+		ErrGap, FormatTime(e.Start), FormatTime(e.End), e.Keys, e.Index, e.Shard, FormatTime(e.Start-1))
+}
+
+func (e *GapError) Unwrap() error { return ErrGap }
+
 // FormatTime returns what --as-of accepts.
 func FormatTime(micros ids.Timestamp) string {
 	return time.UnixMicro(int64(micros)).UTC().Format(time.RFC3339Nano)
@@ -96,7 +111,7 @@ func (r *reader) refuseEnd(ctx context.Context, last position) error {
 	if err != nil {
 		return err
 	} else if len(later) > 0 && later[0].Shard != last.shard.ShardID() { // A shard's own base can be ahead of its log.
-		return fmt.Errorf("%w between %s and %s for keys %v", ErrGap, FormatTime(last.time), FormatTime(later[0].Time), later[0].Ranges[0])
+		return &GapError{last.shard.ShardID(), last.index + 1, later[0].Ranges[0], last.time, later[0].Time}
 	}
 	return fmt.Errorf("%w: the log of keys %v ends at %s", ErrNotArchived, last.shard.Range(), FormatTime(last.time))
 }
@@ -122,8 +137,7 @@ func (t *traversal) traverseShard(ctx context.Context, at position) error {
 		case err != nil, at.time > t.until:
 			return err
 		case chain.AfterGap != nil:
-			return fmt.Errorf("%w between %s and %s for keys %v: entries %d to %d of shard %d are missing", ErrGap,
-				FormatTime(at.time), FormatTime(chain.AfterGap.Time), at.shard.Range(), at.index+1, chain.AfterGap.After, at.shard.Id)
+			return &GapError{at.shard.ShardID(), at.index + 1, at.shard.Range(), at.time, chain.AfterGap.Time}
 		case len(children) == 0:
 			return t.visitEnd(ctx, at)
 		}
