@@ -33,6 +33,8 @@ type Options struct {
 	// NodeCount is 3 if zero.
 	NodeCount int
 	SplitKeys [][]byte
+	// ReplicaCount is 3 if zero.
+	ReplicaCount uint32
 	// Automation leaves automatic splits, placement and repair on. Otherwise
 	// they are frozen, until Check needs to replace a wiped disk's replicas.
 	Automation bool
@@ -108,7 +110,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		founders = append(founders, m.describeNode())
 	}
 	var err error
-	c.plan, err = directory.NewPlan(founders, options.SplitKeys)
+	c.plan, err = directory.NewPlan(founders, options.SplitKeys, options.ReplicaCount)
 	c.requireNoError(err, "plan cluster")
 	for index, m := range c.Machines {
 		m.startAsFounder(ids.NodeID(index + 1))

@@ -439,7 +439,9 @@ type InitClusterRequest struct {
 	// The founding nodes, besides the receiver and its --join list.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Ascending partition boundaries; n keys give n+1 shards.
-	SplitKeys     [][]byte `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	SplitKeys [][]byte `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	// Of every shard: 3 or 5. Zero means 3, or the count of an unfinished init.
+	ReplicaCount  uint32 `protobuf:"varint,150,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *InitClusterRequest) GetSplitKeys() [][]byte {
 		return x.SplitKeys
 	}
 	return nil
+}
+
+func (x *InitClusterRequest) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
 }
 
 type InitClusterResponse struct {
@@ -609,8 +618,9 @@ type GetClusterResponse struct {
 	// Why cluster_version is below the highest that the system shard's leader can run.
 	UpgradeBlockedReason string `protobuf:"bytes,13,opt,name=upgrade_blocked_reason,json=upgradeBlockedReason,proto3" json:"upgrade_blocked_reason,omitempty"`
 	// With check_shards: the highest age_seconds of a shard's status.
-	ShardStatusAgeSeconds float32        `protobuf:"fixed32,14,opt,name=shard_status_age_seconds,json=shardStatusAgeSeconds,proto3" json:"shard_status_age_seconds,omitempty"`
-	Archive               *ArchiveConfig `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
+	ShardStatusAgeSeconds float32            `protobuf:"fixed32,14,opt,name=shard_status_age_seconds,json=shardStatusAgeSeconds,proto3" json:"shard_status_age_seconds,omitempty"`
+	Replication           *ReplicationPolicy `protobuf:"bytes,150,opt,name=replication,proto3" json:"replication,omitempty"`
+	Archive               *ArchiveConfig     `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -713,6 +723,13 @@ func (x *GetClusterResponse) GetShardStatusAgeSeconds() float32 {
 		return x.ShardStatusAgeSeconds
 	}
 	return 0
+}
+
+func (x *GetClusterResponse) GetReplication() *ReplicationPolicy {
+	if x != nil {
+		return x.Replication
+	}
+	return nil
 }
 
 func (x *GetClusterResponse) GetArchive() *ArchiveConfig {
@@ -2601,7 +2618,7 @@ var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1dapi/splitkv/v1/recovery.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
+	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1dapi/splitkv/v1/recovery.proto\x1a api/splitkv/v1/replication.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -2641,11 +2658,12 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12(\n" +
 	"\x04load\x18\x03 \x01(\v2\x14.splitkv.v1.NodeLoadR\x04load\x12)\n" +
-	"\x10liveness_unknown\x18\x04 \x01(\bR\x0flivenessUnknown\"Q\n" +
+	"\x10liveness_unknown\x18\x04 \x01(\bR\x0flivenessUnknown\"w\n" +
 	"\x12InitClusterRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
-	"split_keys\x18\x02 \x03(\fR\tsplitKeys\"}\n" +
+	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12$\n" +
+	"\rreplica_count\x18\x96\x01 \x01(\rR\freplicaCount\"}\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12&\n" +
@@ -2653,7 +2671,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\"6\n" +
 	"\x11GetClusterRequest\x12!\n" +
-	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xaa\x04\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xec\x04\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -2667,7 +2685,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x124\n" +
 	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\x127\n" +
-	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\x124\n" +
+	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\x12@\n" +
+	"\vreplication\x18\x96\x01 \x01(\v2\x1d.splitkv.v1.ReplicationPolicyR\vreplication\x124\n" +
 	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
@@ -2798,14 +2817,15 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file2\xf9\x0f\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xc9\x10\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
 	"GetCluster\x12\x1d.splitkv.v1.GetClusterRequest\x1a\x1e.splitkv.v1.GetClusterResponse\x12B\n" +
 	"\aGetNode\x12\x1a.splitkv.v1.GetNodeRequest\x1a\x1b.splitkv.v1.GetNodeResponse\x12Q\n" +
 	"\fSetNodeState\x12\x1f.splitkv.v1.SetNodeStateRequest\x1a .splitkv.v1.SetNodeStateResponse\x12T\n" +
-	"\rSetAutomation\x12 .splitkv.v1.SetAutomationRequest\x1a!.splitkv.v1.SetAutomationResponse\x12K\n" +
+	"\rSetAutomation\x12 .splitkv.v1.SetAutomationRequest\x1a!.splitkv.v1.SetAutomationResponse\x12N\n" +
+	"\vSetReplicas\x12\x1e.splitkv.v1.SetReplicasRequest\x1a\x1f.splitkv.v1.SetReplicasResponse\x12K\n" +
 	"\n" +
 	"SetArchive\x12\x1d.splitkv.v1.SetArchiveRequest\x1a\x1e.splitkv.v1.SetArchiveResponse\x12K\n" +
 	"\n" +
@@ -2892,29 +2912,32 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*WritePieceRequest)(nil),      // 39: splitkv.v1.WritePieceRequest
 	(Resource)(0),                  // 40: splitkv.v1.Resource
 	(*ShardStatus)(nil),            // 41: splitkv.v1.ShardStatus
-	(*ArchiveConfig)(nil),          // 42: splitkv.v1.ArchiveConfig
-	(*Verification)(nil),           // 43: splitkv.v1.Verification
-	(*NodeArchiveStatus)(nil),      // 44: splitkv.v1.NodeArchiveStatus
-	(*Split)(nil),                  // 45: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 46: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 47: splitkv.v1.Shard
-	(*Record)(nil),                 // 48: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 49: splitkv.v1.IdempotencyResult
-	(*BackupTarget)(nil),           // 50: splitkv.v1.BackupTarget
-	(*SetArchiveRequest)(nil),      // 51: splitkv.v1.SetArchiveRequest
-	(*SplitShardRequest)(nil),      // 52: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 53: splitkv.v1.SetCopyRateRequest
-	(*RecoverShardsRequest)(nil),   // 54: splitkv.v1.RecoverShardsRequest
-	(*VerifyPieceRequest)(nil),     // 55: splitkv.v1.VerifyPieceRequest
-	(*LoadSectionRequest)(nil),     // 56: splitkv.v1.LoadSectionRequest
-	(*ProbeTargetRequest)(nil),     // 57: splitkv.v1.ProbeTargetRequest
-	(*SetArchiveResponse)(nil),     // 58: splitkv.v1.SetArchiveResponse
-	(*SplitShardResponse)(nil),     // 59: splitkv.v1.SplitShardResponse
-	(*RecoverShardsResponse)(nil),  // 60: splitkv.v1.RecoverShardsResponse
-	(*WritePieceResponse)(nil),     // 61: splitkv.v1.WritePieceResponse
-	(*VerifyPieceResponse)(nil),    // 62: splitkv.v1.VerifyPieceResponse
-	(*LoadSectionResponse)(nil),    // 63: splitkv.v1.LoadSectionResponse
-	(*ProbeTargetResponse)(nil),    // 64: splitkv.v1.ProbeTargetResponse
+	(*ReplicationPolicy)(nil),      // 42: splitkv.v1.ReplicationPolicy
+	(*ArchiveConfig)(nil),          // 43: splitkv.v1.ArchiveConfig
+	(*Verification)(nil),           // 44: splitkv.v1.Verification
+	(*NodeArchiveStatus)(nil),      // 45: splitkv.v1.NodeArchiveStatus
+	(*Split)(nil),                  // 46: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 47: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 48: splitkv.v1.Shard
+	(*Record)(nil),                 // 49: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 50: splitkv.v1.IdempotencyResult
+	(*BackupTarget)(nil),           // 51: splitkv.v1.BackupTarget
+	(*SetReplicasRequest)(nil),     // 52: splitkv.v1.SetReplicasRequest
+	(*SetArchiveRequest)(nil),      // 53: splitkv.v1.SetArchiveRequest
+	(*SplitShardRequest)(nil),      // 54: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 55: splitkv.v1.SetCopyRateRequest
+	(*RecoverShardsRequest)(nil),   // 56: splitkv.v1.RecoverShardsRequest
+	(*VerifyPieceRequest)(nil),     // 57: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),     // 58: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),     // 59: splitkv.v1.ProbeTargetRequest
+	(*SetReplicasResponse)(nil),    // 60: splitkv.v1.SetReplicasResponse
+	(*SetArchiveResponse)(nil),     // 61: splitkv.v1.SetArchiveResponse
+	(*SplitShardResponse)(nil),     // 62: splitkv.v1.SplitShardResponse
+	(*RecoverShardsResponse)(nil),  // 63: splitkv.v1.RecoverShardsResponse
+	(*WritePieceResponse)(nil),     // 64: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),    // 65: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),    // 66: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),    // 67: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -2924,86 +2947,89 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
 	41, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
-	42, // 7: splitkv.v1.GetClusterResponse.archive:type_name -> splitkv.v1.ArchiveConfig
-	1,  // 8: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
-	2,  // 9: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	41, // 10: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	43, // 11: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	10, // 12: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
-	44, // 13: splitkv.v1.GetNodeResponse.archive:type_name -> splitkv.v1.NodeArchiveStatus
-	0,  // 14: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
-	3,  // 15: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	41, // 16: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	45, // 17: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	46, // 18: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	43, // 19: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	45, // 20: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	22, // 21: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
-	43, // 22: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	41, // 23: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	47, // 24: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
-	47, // 25: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	48, // 26: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	49, // 27: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	37, // 28: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
-	50, // 29: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
-	4,  // 30: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 31: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 32: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	11, // 33: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	13, // 34: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	51, // 35: splitkv.v1.Admin.SetArchive:input_type -> splitkv.v1.SetArchiveRequest
-	15, // 36: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	52, // 37: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	17, // 38: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	19, // 39: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	23, // 40: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	21, // 41: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	53, // 42: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	25, // 43: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	26, // 44: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	27, // 45: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	29, // 46: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	31, // 47: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	54, // 48: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
-	37, // 49: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	39, // 50: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	55, // 51: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
-	56, // 52: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
-	57, // 53: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	33, // 54: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	35, // 55: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 56: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 57: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 58: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	12, // 59: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	14, // 60: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	58, // 61: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
-	16, // 62: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	59, // 63: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	18, // 64: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	20, // 65: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	24, // 66: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	18, // 67: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	18, // 68: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	41, // 69: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	41, // 70: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	28, // 71: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	30, // 72: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	32, // 73: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	60, // 74: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
-	38, // 75: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	61, // 76: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	62, // 77: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
-	63, // 78: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
-	64, // 79: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	34, // 80: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	36, // 81: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	56, // [56:82] is the sub-list for method output_type
-	30, // [30:56] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	42, // 7: splitkv.v1.GetClusterResponse.replication:type_name -> splitkv.v1.ReplicationPolicy
+	43, // 8: splitkv.v1.GetClusterResponse.archive:type_name -> splitkv.v1.ArchiveConfig
+	1,  // 9: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
+	2,  // 10: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
+	41, // 11: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	44, // 12: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	10, // 13: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
+	45, // 14: splitkv.v1.GetNodeResponse.archive:type_name -> splitkv.v1.NodeArchiveStatus
+	0,  // 15: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
+	3,  // 16: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
+	41, // 17: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	46, // 18: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	47, // 19: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	44, // 20: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	46, // 21: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	22, // 22: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
+	44, // 23: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	41, // 24: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	48, // 25: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
+	48, // 26: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	49, // 27: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	50, // 28: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	37, // 29: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
+	51, // 30: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
+	4,  // 31: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 32: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 33: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	11, // 34: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	13, // 35: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	52, // 36: splitkv.v1.Admin.SetReplicas:input_type -> splitkv.v1.SetReplicasRequest
+	53, // 37: splitkv.v1.Admin.SetArchive:input_type -> splitkv.v1.SetArchiveRequest
+	15, // 38: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	54, // 39: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	17, // 40: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	19, // 41: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	23, // 42: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	21, // 43: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	55, // 44: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	25, // 45: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	26, // 46: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	27, // 47: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	29, // 48: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	31, // 49: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	56, // 50: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
+	37, // 51: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	39, // 52: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	57, // 53: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	58, // 54: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	59, // 55: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	33, // 56: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	35, // 57: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 58: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 59: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 60: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	12, // 61: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	14, // 62: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	60, // 63: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
+	61, // 64: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
+	16, // 65: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	62, // 66: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	18, // 67: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	20, // 68: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	24, // 69: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	18, // 70: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	18, // 71: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	41, // 72: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	41, // 73: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	28, // 74: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	30, // 75: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	32, // 76: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	63, // 77: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
+	38, // 78: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	64, // 79: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	65, // 80: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	66, // 81: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	67, // 82: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	34, // 83: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	36, // 84: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	58, // [58:85] is the sub-list for method output_type
+	31, // [31:58] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }
@@ -3015,6 +3041,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 	file_api_splitkv_v1_kv_proto_init()
 	file_api_splitkv_v1_restore_proto_init()
 	file_api_splitkv_v1_recovery_proto_init()
+	file_api_splitkv_v1_replication_proto_init()
 	file_api_splitkv_v1_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -24,6 +24,7 @@ const (
 	Admin_GetNode_FullMethodName        = "/splitkv.v1.Admin/GetNode"
 	Admin_SetNodeState_FullMethodName   = "/splitkv.v1.Admin/SetNodeState"
 	Admin_SetAutomation_FullMethodName  = "/splitkv.v1.Admin/SetAutomation"
+	Admin_SetReplicas_FullMethodName    = "/splitkv.v1.Admin/SetReplicas"
 	Admin_SetArchive_FullMethodName     = "/splitkv.v1.Admin/SetArchive"
 	Admin_ListShards_FullMethodName     = "/splitkv.v1.Admin/ListShards"
 	Admin_SplitShard_FullMethodName     = "/splitkv.v1.Admin/SplitShard"
@@ -59,6 +60,7 @@ type AdminClient interface {
 	GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*GetNodeResponse, error)
 	SetNodeState(ctx context.Context, in *SetNodeStateRequest, opts ...grpc.CallOption) (*SetNodeStateResponse, error)
 	SetAutomation(ctx context.Context, in *SetAutomationRequest, opts ...grpc.CallOption) (*SetAutomationResponse, error)
+	SetReplicas(ctx context.Context, in *SetReplicasRequest, opts ...grpc.CallOption) (*SetReplicasResponse, error)
 	// SetArchive starts, changes or stops the continuous backup. Nodes write only to a location that holds this cluster's archive.json.
 	SetArchive(ctx context.Context, in *SetArchiveRequest, opts ...grpc.CallOption) (*SetArchiveResponse, error)
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
@@ -151,6 +153,16 @@ func (c *adminClient) SetAutomation(ctx context.Context, in *SetAutomationReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetAutomationResponse)
 	err := c.cc.Invoke(ctx, Admin_SetAutomation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetReplicas(ctx context.Context, in *SetReplicasRequest, opts ...grpc.CallOption) (*SetReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetReplicasResponse)
+	err := c.cc.Invoke(ctx, Admin_SetReplicas_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -406,6 +418,7 @@ type AdminServer interface {
 	GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*SetNodeStateResponse, error)
 	SetAutomation(context.Context, *SetAutomationRequest) (*SetAutomationResponse, error)
+	SetReplicas(context.Context, *SetReplicasRequest) (*SetReplicasResponse, error)
 	// SetArchive starts, changes or stops the continuous backup. Nodes write only to a location that holds this cluster's archive.json.
 	SetArchive(context.Context, *SetArchiveRequest) (*SetArchiveResponse, error)
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
@@ -468,6 +481,9 @@ func (UnimplementedAdminServer) SetNodeState(context.Context, *SetNodeStateReque
 }
 func (UnimplementedAdminServer) SetAutomation(context.Context, *SetAutomationRequest) (*SetAutomationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetAutomation not implemented")
+}
+func (UnimplementedAdminServer) SetReplicas(context.Context, *SetReplicasRequest) (*SetReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetReplicas not implemented")
 }
 func (UnimplementedAdminServer) SetArchive(context.Context, *SetArchiveRequest) (*SetArchiveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetArchive not implemented")
@@ -639,6 +655,24 @@ func _Admin_SetAutomation_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SetAutomation(ctx, req.(*SetAutomationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetReplicas(ctx, req.(*SetReplicasRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1026,6 +1060,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetAutomation",
 			Handler:    _Admin_SetAutomation_Handler,
+		},
+		{
+			MethodName: "SetReplicas",
+			Handler:    _Admin_SetReplicas_Handler,
 		},
 		{
 			MethodName: "SetArchive",

@@ -108,6 +108,7 @@ func (m *InitClusterRequest) CloneVT() *InitClusterRequest {
 		return (*InitClusterRequest)(nil)
 	}
 	r := new(InitClusterRequest)
+	r.ReplicaCount = m.ReplicaCount
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -188,6 +189,7 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 	r.ClusterVersion = m.ClusterVersion
 	r.UpgradeBlockedReason = m.UpgradeBlockedReason
 	r.ShardStatusAgeSeconds = m.ShardStatusAgeSeconds
+	r.Replication = m.Replication.CloneVT()
 	r.Archive = m.Archive.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
@@ -1066,6 +1068,9 @@ func (this *InitClusterRequest) EqualVT(that *InitClusterRequest) bool {
 			return false
 		}
 	}
+	if this.ReplicaCount != that.ReplicaCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1196,6 +1201,9 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 		return false
 	}
 	if this.ShardStatusAgeSeconds != that.ShardStatusAgeSeconds {
+		return false
+	}
+	if !this.Replication.EqualVT(that.Replication) {
 		return false
 	}
 	if !this.Archive.EqualVT(that.Archive) {
@@ -2475,6 +2483,13 @@ func (m *InitClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.SplitKeys) > 0 {
 		for iNdEx := len(m.SplitKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SplitKeys[iNdEx])
@@ -2637,6 +2652,18 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Replication != nil {
+		size, err := m.Replication.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ShardStatusAgeSeconds != 0 {
 		i -= 4
@@ -4559,6 +4586,9 @@ func (m *InitClusterRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4642,6 +4672,10 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 	}
 	if m.ShardStatusAgeSeconds != 0 {
 		n += 5
+	}
+	if m.Replication != nil {
+		l = m.Replication.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
@@ -6163,6 +6197,25 @@ func (m *InitClusterRequest) UnmarshalVT(dAtA []byte) error {
 			m.SplitKeys = append(m.SplitKeys, make([]byte, postIndex-iNdEx))
 			copy(m.SplitKeys[len(m.SplitKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6660,6 +6713,42 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ShardStatusAgeSeconds = float32(math.Float32frombits(v))
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replication", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replication == nil {
+				m.Replication = &ReplicationPolicy{}
+			}
+			if err := m.Replication.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
@@ -11379,6 +11468,25 @@ func (m *InitClusterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SplitKeys = append(m.SplitKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11888,6 +11996,42 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ShardStatusAgeSeconds = float32(math.Float32frombits(v))
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replication", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replication == nil {
+				m.Replication = &ReplicationPolicy{}
+			}
+			if err := m.Replication.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)

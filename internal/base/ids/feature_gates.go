@@ -36,6 +36,9 @@ const (
 	// FeatureUrgentMoves allows a descriptor to mark a learner as urgent.
 	FeatureUrgentMoves = Feature(ClusterVersion3)
 
+	// FeatureFiveReplicas allows the replication policy, without which a leader of the system shard removes a fourth and fifth voter.
+	FeatureFiveReplicas = Feature(ClusterVersion3)
+
 	// FeatureWatch allows watches, and the logged expiries that they need.
 	FeatureWatch = Feature(ClusterVersion3)
 

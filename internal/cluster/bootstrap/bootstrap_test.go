@@ -225,9 +225,11 @@ func TestInitRefusesMoreReplicasThanOpenFilesAllow(t *testing.T) {
 	descriptions := []*formationpb.Description{
 		{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * diskio.OpenFilesPerReplica},
 	}
-	_, err := selectFounding(descriptions, nil)
+	_, err := selectFounding(descriptions, nil, 0)
 	require.NoError(t, err)
-	_, err = selectFounding(descriptions, [][]byte{[]byte("m")})
+	_, err = selectFounding(descriptions, nil, 5)
+	require.ErrorContains(t, err, "5 replicas need")
+	_, err = selectFounding(descriptions, [][]byte{[]byte("m")}, 0)
 	require.ErrorContains(t, err, "would hold 3 replicas")
 }
 

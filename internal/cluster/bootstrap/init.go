@@ -53,7 +53,7 @@ func (s *Service) tryInit(ctx context.Context, request *pb.InitClusterRequest) (
 	if err != nil {
 		return nil, err
 	}
-	founding, err := selectFounding(descriptions, request.SplitKeys)
+	founding, err := selectFounding(descriptions, request.SplitKeys, request.ReplicaCount)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func listDistinctNodes(descriptions []*formationpb.Description) ([]*formationpb.
 }
 
 // selectFounding returns the unfinished founding that a node holds, or a new one if all nodes are empty.
-func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte) (*formationpb.Founding, error) {
+func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte, replicaCount uint32) (*formationpb.Founding, error) {
 	var unfinished *formationpb.Founding
 	for _, description := range descriptions {
 		if founding := description.Record.GetFounding(); founding != nil {
@@ -174,9 +174,9 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 		return nil, refusal
 	}
 	if unfinished != nil {
-		return unfinished, checkSameSplitKeys(unfinished, splitKeys)
+		return unfinished, checkSameLayout(unfinished, splitKeys, replicaCount)
 	}
-	plan, err := directory.NewPlan(nodes, splitKeys)
+	plan, err := directory.NewPlan(nodes, splitKeys, replicaCount)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, status.Convert(err).Message())
 	}
@@ -187,11 +187,14 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 	return founding, err
 }
 
-// checkSameSplitKeys refuses splitKeys that completing the founding would ignore.
-func checkSameSplitKeys(unfinished *formationpb.Founding, splitKeys [][]byte) error {
+// checkSameLayout refuses splitKeys or a replicaCount that completing the founding would ignore.
+func checkSameLayout(unfinished *formationpb.Founding, splitKeys [][]byte, replicaCount uint32) error {
 	plan, err := decodePlan(unfinished)
-	if err != nil || len(splitKeys) == 0 {
+	if err != nil {
 		return err
+	}
+	if planned := plan.GetReplication().GetDefaultCount(); replicaCount != 0 && int(replicaCount) != planned {
+		return status.Errorf(codes.FailedPrecondition, "an unfinished init has %d replicas; repeat it with that number", planned)
 	}
 	var plannedKeys [][]byte
 	for _, shard := range plan.GetShards() {
@@ -199,7 +202,7 @@ func checkSameSplitKeys(unfinished *formationpb.Founding, splitKeys [][]byte) er
 			plannedKeys = append(plannedKeys, shard.Start)
 		}
 	}
-	if !slices.EqualFunc(plannedKeys, splitKeys, bytes.Equal) {
+	if len(splitKeys) > 0 && !slices.EqualFunc(plannedKeys, splitKeys, bytes.Equal) {
 		return status.Errorf(codes.FailedPrecondition,
 			"an unfinished init has %d other split keys; repeat it with those, or with none", len(plannedKeys))
 	}

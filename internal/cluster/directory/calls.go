@@ -91,6 +91,8 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		settings.AutomationFrozen = request.SetAutomation.GetFrozen()
 		l.setSettings(settings)
 		return &directorypb.Answer{}
+	case *directorypb.Call_SetReplicas:
+		return l.setReplicas(request.SetReplicas)
 	case *directorypb.Call_SetArchive:
 		return l.setArchive(request.SetArchive.GetArchive())
 	case *directorypb.Call_RecordEvent:
@@ -140,7 +142,7 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 			otherMachines[other.Machine] = true
 		}
 	}
-	status := l.describeNodes(now)[id-1]
+	status, voterCount := l.describeNodes(now)[id-1], l.settings.Replication.GetHighestCount()
 	switch replicaCount := max(status.Load.ReplicaCount, m.countReportedReplicas(now)); {
 	case state < pb.Node_STATE_ACTIVE || state > pb.Node_STATE_REMOVED:
 		return newRefusal(codes.InvalidArgument, "node state %v is not active, draining or removed", state)
@@ -149,14 +151,14 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 		return newRefusal(codes.FailedPrecondition, "node %d was removed; empty its data directory to join under a new ID", id)
 	case state == pb.Node_STATE_REMOVED && status.Live && replicaCount > 0:
 		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
-	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < placement.ReplicationFactor:
+	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < voterCount:
 		return newRefusal(codes.FailedPrecondition,
 			"draining node %d would leave %d active nodes, and shards need %d; add a node first",
-			id, activeCount, placement.ReplicationFactor)
-	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && len(otherMachines) < placement.ReplicationFactor &&
+			id, activeCount, voterCount)
+	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && len(otherMachines) < voterCount &&
 		!otherMachines[m.Machine]:
 		return newRefusal(codes.FailedPrecondition,
-			"draining node %d would leave %d machines, so one would hold a majority of a shard's voters; add a machine first",
+			"draining node %d would leave %d machines, so one would hold several of a shard's voters; add a machine first",
 			id, len(otherMachines))
 	}
 	l.registry.setNode(m, newNodeRecord(id, m.Node, state))
@@ -169,6 +171,7 @@ func (l *leader) describeCluster(now time.Duration) *pb.GetClusterResponse {
 		ClusterId:          l.service.options.ClusterID,
 		AutomationFrozen:   l.settings.AutomationFrozen,
 		Archive:            l.settings.Archive,
+		Replication:        l.settings.Replication,
 		ShardCount:         uint32(len(l.shards.records.keys) - 1),
 		SystemLeaderNodeId: uint64(l.service.selfID),
 		ClusterVersion:     uint32(ids.DecodeClusterVersion(l.service.cache.settings.Load().GetVersion())),

@@ -57,7 +57,7 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 	for index := 1; index < options.shardCount; index++ {
 		splitKeys = append(splitKeys, fmt.Appendf(nil, "seat/e%06d", index))
 	}
-	plan, err := NewPlan(records, splitKeys)
+	plan, err := NewPlan(records, splitKeys, 0)
 	require.NoError(t, err)
 
 	state, encodedState := newInitialState(plan), EncodeInitialState(plan)

@@ -53,7 +53,7 @@ func TestNewPlanRefusesBadInput(t *testing.T) {
 		for _, key := range input.keys {
 			splitKeys = append(splitKeys, []byte(key))
 		}
-		_, err := NewPlan(input.nodes, splitKeys)
+		_, err := NewPlan(input.nodes, splitKeys, 0)
 		require.ErrorContains(t, err, expected)
 	}
 }

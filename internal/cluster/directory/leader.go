@@ -187,9 +187,10 @@ func (l *leader) isViewComplete(now time.Duration) bool {
 
 func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 	cluster := &placement.Cluster{
-		Frozen: l.settings.AutomationFrozen,
-		Nodes:  make([]placement.Node, len(l.registry.members)),
-		Shards: make([]placement.Shard, len(l.shards.records.values)),
+		Frozen:      l.settings.AutomationFrozen,
+		Replication: l.settings.Replication,
+		Nodes:       make([]placement.Node, len(l.registry.members)),
+		Shards:      make([]placement.Shard, len(l.shards.records.values)),
 	}
 	for index, m := range l.registry.members {
 		cluster.Nodes[index] = placement.Node{

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -16,8 +17,8 @@ type Plan = directorypb.Plan
 
 // NewPlan gives nodes the IDs from 1, and lays out the system shard and one
 // user shard more than there are splitKeys. The first replica of each shard is
-// its first leader.
-func NewPlan(nodes []*pb.Node, splitKeys [][]byte) (*Plan, error) {
+// its first leader. A replicaCount of zero is the default.
+func NewPlan(nodes []*pb.Node, splitKeys [][]byte, replicaCount uint32) (*Plan, error) {
 	if len(nodes) == 0 {
 		return nil, errors.New("a cluster needs at least one node")
 	}
@@ -30,6 +31,12 @@ func NewPlan(nodes []*pb.Node, splitKeys [][]byte) (*Plan, error) {
 		isListed[node.Address] = true
 		plan.Nodes = append(plan.Nodes, newNodeRecord(ids.NodeID(index+1), node, pb.Node_STATE_ACTIVE))
 	}
+	if err := pb.CheckReplicaCount(cmp.Or(replicaCount, pb.DefaultReplicaCount), len(nodes), GetInitialVersion(plan)); err != nil {
+		return nil, err
+	}
+	if replicaCount == pb.MaxReplicaCount {
+		plan.Replication = &pb.ReplicationPolicy{AllHaveFive: true}
+	}
 	for index, key := range splitKeys {
 		if err := pb.ValidateSplitKey(key); err != nil {
 			return nil, err
@@ -41,7 +48,7 @@ func NewPlan(nodes []*pb.Node, splitKeys [][]byte) (*Plan, error) {
 
 	// The system shard is placed last, so it goes to spare nodes if there are any.
 	userShardCount := len(splitKeys) + 1
-	assignments := placement.AssignNodes(plan.Nodes, userShardCount+1)
+	assignments := placement.AssignNodes(plan.Nodes, userShardCount+1, plan.Replication.GetDefaultCount())
 	plan.Shards = []*pb.Shard{newShard(ids.SystemShard, assignments[userShardCount])}
 	for index := range userShardCount {
 		shard := newShard(ids.SystemShard+1+ids.ShardID(index), assignments[index])
@@ -79,7 +86,7 @@ func newInitialState(plan *Plan) *directorypb.State {
 	}
 	// A stored plan of version 1 must give the feed that 7744f2b has derived on other founders.
 	if version := GetInitialVersion(plan); version > ids.ClusterVersion1 {
-		add(&directorypb.Entry{Settings: &directorypb.Settings{TargetVersion: uint32(version), Version: uint32(version)}})
+		add(&directorypb.Entry{Settings: &directorypb.Settings{TargetVersion: uint32(version), Version: uint32(version), Replication: plan.Replication}})
 	}
 	return &directorypb.State{Format: format, Page: page}
 }

@@ -95,6 +95,7 @@ func (s *Service) GetCluster(done func(*pb.GetClusterResponse, error)) {
 			ClusterId:        s.options.ClusterID,
 			AutomationFrozen: s.IsAutomationFrozen(),
 			Archive:          s.GetArchive(),
+			Replication:      s.cache.settings.Load().GetReplication(),
 			ClusterVersion:   uint32(s.GetClusterVersion()),
 			ShardCount:       uint32(len(s.options.Routes.List(keys.Range{}))),
 		}

@@ -138,14 +138,14 @@ func (s *Shard) overlaps(scope keys.Range) bool {
 
 // AssignNodes chooses the voters of shardCount new shards among nodes, whose
 // IDs must be 1 to len(nodes). The first voter of each shard is its first leader.
-func AssignNodes(nodes []*pb.Node, shardCount int) [][]ids.NodeID {
+func AssignNodes(nodes []*pb.Node, shardCount, replicaCount int) [][]ids.NodeID {
 	cluster := &Cluster{}
 	for _, n := range nodes {
 		cluster.Nodes = append(cluster.Nodes, Node{Node: n})
 	}
 	p := newPlanner(cluster)
 	p.unpaced = true
-	voterCount := min(ReplicationFactor, len(nodes))
+	voterCount := min(replicaCount, len(nodes))
 	// The first setCount shards of a layer divide the nodes into sets, which its other shards reuse.
 	setCount := len(nodes) / voterCount
 	layerShardCount := ((shardCount-1)/(setsPerNode*setCount) + 1) * setCount

@@ -29,8 +29,8 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-// ReplicationFactor is the number of voters that a shard has, given enough nodes.
-const ReplicationFactor = 3
+// maxConcurrentMoves bounds the learners that relief seeds for one shard.
+const maxConcurrentMoves = 3
 
 // Health is the directory's classification of a node.
 type Health int
@@ -51,6 +51,8 @@ type Cluster struct {
 	Shards []Shard
 	// Frozen stops everything except drains, scatters and the cancellation of stuck moves.
 	Frozen bool
+	// Replication gives the number of voters that each shard has, given enough nodes. It may be nil.
+	Replication *pb.ReplicationPolicy
 }
 
 // Node is one node as last reported.
@@ -180,7 +182,7 @@ type Action struct {
 	// IsUrgent means that a backlog grows until the move has ended.
 	IsUrgent bool
 	// ConcurrentTargets holds To of the shard's other moves, and then zeros.
-	ConcurrentTargets [ReplicationFactor - 1]ids.NodeID
+	ConcurrentTargets [maxConcurrentMoves - 1]ids.NodeID
 }
 
 // Describe says what the action does to its shard.

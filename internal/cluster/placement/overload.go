@@ -161,8 +161,8 @@ func getMinSkew(cluster *Cluster) float64 {
 			otherCount++
 		}
 	}
-	// One shard can saturate ReplicationFactor nodes.
-	if saturatedCount > max(3*otherCount, ReplicationFactor) {
+	// One shard can saturate all its voters.
+	if saturatedCount > max(3*otherCount, cluster.Replication.GetHighestCount()) {
 		return saturatedClusterSkew
 	}
 	return minSkew

@@ -17,7 +17,7 @@ import (
 func newZonedModel(nodeCount int) *model {
 	m := newModel(nodeCount)
 	for index, n := range m.Nodes {
-		n.Zone = fmt.Sprint(index % ReplicationFactor)
+		n.Zone = fmt.Sprint(index % pb.DefaultReplicaCount)
 	}
 	return m
 }
@@ -27,7 +27,7 @@ func (m *model) assignShards(shardCount int) {
 	for _, n := range m.Nodes {
 		records = append(records, n.Node)
 	}
-	for _, voters := range AssignNodes(records, shardCount) {
+	for _, voters := range AssignNodes(records, shardCount, 3) {
 		m.addShard(0, voters...)
 	}
 }
@@ -49,7 +49,7 @@ func TestNodesKeepFewPeersThroughRepairDrainAndGrowth(t *testing.T) {
 	allNodes := m.Nodes
 	m.Nodes, m.snapshotBytesPerSecond = allNodes[:24], 1<<30
 	m.assignShards(130)
-	require.InDelta(t, setsPerNode*(ReplicationFactor-1), m.getMeanPeerCount(), 0.5)
+	require.InDelta(t, setsPerNode*(pb.DefaultReplicaCount-1), m.getMeanPeerCount(), 0.5)
 
 	// Without a preference for peers, a node has about 14 throughout.
 	for _, step := range []struct {

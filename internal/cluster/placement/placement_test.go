@@ -35,9 +35,9 @@ func TestPlacementComesToRestWithoutDefects(t *testing.T) {
 				require.Equal(t, pb.Node_STATE_ACTIVE, n.State)
 				shardMachines[n.Machine], shardZones[n.Zone] = true, true
 			}
-			require.Len(t, s.Replicas, ReplicationFactor)
-			require.Len(t, shardMachines, min(ReplicationFactor, len(machines)))
-			require.Len(t, shardZones, min(ReplicationFactor, len(zones)))
+			require.Len(t, s.Replicas, pb.DefaultReplicaCount)
+			require.Len(t, shardMachines, min(pb.DefaultReplicaCount, len(machines)))
+			require.Len(t, shardZones, min(pb.DefaultReplicaCount, len(zones)))
 		}
 	})
 }
@@ -75,7 +75,7 @@ func (m *model) getPotential() []float64 {
 	p := newPlanner(demand.observe())
 	var missingVoters, conflicts, work, bytes, replicas, leaders float64
 	for _, s := range p.shards {
-		missingVoters += float64(ReplicationFactor - len(s.voters))
+		missingVoters += float64(pb.DefaultReplicaCount - len(s.voters))
 		for _, n := range s.voters {
 			conflicts += float64(s.countConflicts(n, n))
 		}

@@ -15,6 +15,7 @@ type planner struct {
 	nodes   []*node
 	shards  []*shard
 	frozen  bool
+	policy  *pb.ReplicationPolicy
 	unpaced bool // ignores the pacing limits, to count the actions left
 	// commandLimit bounds len(actions).
 	commandLimit int
@@ -74,7 +75,7 @@ func decide(cluster *Cluster, commandLimit int) []Action {
 }
 
 func newPlanner(cluster *Cluster) *planner {
-	p := &planner{frozen: cluster.Frozen, nodes: make([]*node, len(cluster.Nodes)), shards: make([]*shard, len(cluster.Shards))}
+	p := &planner{frozen: cluster.Frozen, policy: cluster.Replication, nodes: make([]*node, len(cluster.Nodes)), shards: make([]*shard, len(cluster.Shards))}
 	nodes := make([]node, len(cluster.Nodes))
 	machines := map[string]*machine{}
 	for index := range nodes {
@@ -88,10 +89,11 @@ func newPlanner(cluster *Cluster) *planner {
 	}
 	p.setSlotLimits(false)
 	shards := make([]shard, len(cluster.Shards))
-	voters := make([]*node, ReplicationFactor*len(shards))
+	voterCount := p.policy.GetHighestCount()
+	voters := make([]*node, voterCount*len(shards))
 	for index := range shards {
 		s := &shards[index]
-		s.Shard, s.voters = &cluster.Shards[index], voters[index*ReplicationFactor:][:0:ReplicationFactor]
+		s.Shard, s.voters = &cluster.Shards[index], voters[index*voterCount:][:0:voterCount]
 		p.shards[index] = s
 		p.addShard(s)
 	}

@@ -46,8 +46,8 @@ type reliefRound struct {
 	mean work
 	// candidates are the nodes that may take work, those on the least busy machines first.
 	candidates []*node
-	// hasSpareMachine means that a replica can leave its machine.
-	hasSpareMachine bool
+	// machineCount is that of the available nodes.
+	machineCount int
 	// hasSlowDisks means that some node's writes have saturated its disk.
 	hasSlowDisks bool
 }
@@ -126,7 +126,7 @@ func (p *planner) newReliefRound() *reliefRound {
 		}
 	}
 	r.mean.addMultiple(total, 1/float64(availableCount))
-	r.hasSpareMachine = len(machines) > ReplicationFactor
+	r.machineCount = len(machines)
 	slices.SortStableFunc(r.candidates, requestCost.compareTargets)
 	r.candidates = r.candidates[:min(len(r.candidates), maxCandidateCount)]
 	return r
@@ -241,7 +241,7 @@ func (s *shard) canMove(from *node) bool {
 	if len(s.running) == 0 {
 		return s.isIdle()
 	}
-	return len(s.running) < ReplicationFactor && s.leader != nil && !s.hasNewAction && !s.backingOff && s.hasAvailableVoters() &&
+	return len(s.running) < maxConcurrentMoves && s.leader != nil && !s.hasNewAction && !s.backingOff && s.hasAvailableVoters() &&
 		len(s.running) == len(s.inFlight) && !slices.ContainsFunc(s.running, func(other Action) bool {
 		return other.Source == 0 || other.Source == from.getID() || s.FindReplicaOnNode(other.To).IsVoter()
 	})
@@ -283,7 +283,7 @@ func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
 		if !isFull && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
-			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
+			r.relievesMachine(s, from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, leaving) <= tolerated && !r.conflictsWithLeaving(s, leaving, to) {
 			best = to
 		}
@@ -300,9 +300,9 @@ func (r *reliefRound) conflictsWithLeaving(s *shard, from, to *node) bool {
 }
 
 // relievesMachine allows a move within one machine only if there is no other. Its nodes may have their own cores and disks.
-func (r *reliefRound) relievesMachine(from, to *node, shifted float64) bool {
+func (r *reliefRound) relievesMachine(s *shard, from, to *node, shifted float64) bool {
 	if to.machine == from.machine {
-		return !r.hasSpareMachine
+		return r.machineCount <= len(s.voters)
 	}
 	d := from.overload.dimension
 	return to.machine.getMeanWork(d)+shifted/float64(len(to.machine.nodes)) < from.machine.getMeanWork(d)

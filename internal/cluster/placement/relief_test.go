@@ -113,7 +113,7 @@ func TestNodeThatServesAlmostNothingSplitsNoSmallShard(t *testing.T) {
 }
 
 func TestSlowVoterAllowsOnlyTheSplitOfASoleShard(t *testing.T) {
-	for shardCount, expected := range map[int]Action{1: {Kind: SplitShard, PartCount: ReplicationFactor}, 2: {Kind: TransferLeader}} {
+	for shardCount, expected := range map[int]Action{1: {Kind: SplitShard, PartCount: pb.DefaultReplicaCount}, 2: {Kind: TransferLeader}} {
 		m := newModel(7)
 		m.Nodes[1].Load.UnhealthyReason = "slow link"
 		for range shardCount {
@@ -143,7 +143,7 @@ func TestFollowerThatLagsCountsAsSlow(t *testing.T) {
 	m.Shards[0].Progress = []*pb.ReplicaStatus{{NodeId: 2}, {NodeId: 3, Current: true}}
 	m.run(t, maxLagDuration)
 	m.Shards[0].Load.WritesPerSecond = 150_000
-	require.Equal(t, ReplicationFactor, m.decide()[0].PartCount)
+	require.Equal(t, pb.DefaultReplicaCount, m.decide()[0].PartCount)
 }
 
 func TestSplitThatHasNotHelpedIsHardlyRepeated(t *testing.T) {
@@ -174,7 +174,7 @@ func TestChildrenMoveWithTheirLeadersBeforeTheirLoadsAreMeasured(t *testing.T) {
 		m.Shards[index].LastSplit, m.Shards[index].Load = record, &pb.ShardLoad{}
 	}
 	actions := m.decide()
-	require.GreaterOrEqual(t, len(actions), ReplicationFactor)
+	require.GreaterOrEqual(t, len(actions), pb.DefaultReplicaCount)
 	for _, action := range actions {
 		require.Equal(t, MoveReplica, action.Kind)
 		require.Equal(t, m.findShard(action.Shard).Leader, action.From)
@@ -184,7 +184,7 @@ func TestChildrenMoveWithTheirLeadersBeforeTheirLoadsAreMeasured(t *testing.T) {
 func TestDenseShardLeavesAllItsNodesSideBySideWithinItsZones(t *testing.T) {
 	m := newModel(15)
 	for index, n := range m.Nodes {
-		n.Zone = fmt.Sprint(index % ReplicationFactor)
+		n.Zone = fmt.Sprint(index % pb.DefaultReplicaCount)
 	}
 	m.diskBytesPerSecond, m.snapshotBytesPerSecond = 256*30_000, 1<<20
 	m.addShard(15_000, 1, 2, 3)
@@ -193,7 +193,7 @@ func TestDenseShardLeavesAllItsNodesSideBySideWithinItsZones(t *testing.T) {
 		m.addShard(3000, 1, 2, 3)
 	}
 	actions := m.run(t, time.Second)
-	require.Len(t, actions, ReplicationFactor)
+	require.Len(t, actions, pb.DefaultReplicaCount)
 	for index, action := range actions {
 		require.EqualValues(t, 2, action.Shard)
 		require.Equal(t, action.From, action.Source)
@@ -256,7 +256,7 @@ func newLargeModel(utilization float64) *model {
 	for index, n := range m.Nodes {
 		n.Machine, records = fmt.Sprint(index/2), append(records, n.Node)
 	}
-	for _, voters := range AssignNodes(records, 10_000) {
+	for _, voters := range AssignNodes(records, 10_000, 3) {
 		m.addShard(utilization*300_000*1950/10_000/5, voters...)
 	}
 	random := rand.New(rand.NewPCG(1, 2))
@@ -279,7 +279,7 @@ func TestEvenOverloadWithUnsteadyRatesCausesNoRelief(t *testing.T) {
 	for _, n := range m.Nodes {
 		records = append(records, n.Node)
 	}
-	for _, voters := range AssignNodes(records, 48) {
+	for _, voters := range AssignNodes(records, 48, 3) {
 		m.addShard(60_000, voters...)
 	}
 	random := rand.New(rand.NewPCG(1, 2))

@@ -26,7 +26,7 @@ func (p *planner) repair() {
 		}
 	}
 	for _, s := range p.listDegradedShards() {
-		p.restoreVoters(s, min(ReplicationFactor, availableCount))
+		p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
 	}
 	for _, s := range p.shards {
 		if !s.busy {
@@ -40,11 +40,13 @@ func (p *planner) repair() {
 	}
 }
 
+func (p *planner) getVoterTarget(s *shard) int { return p.policy.GetReplicaCount(s.Shard.Shard) }
+
 // labelSet counts distinct labels, up to the most that a shard can use.
 type labelSet []string
 
 func (l *labelSet) add(label string) {
-	if len(*l) < ReplicationFactor && (label == "" || !slices.Contains(*l, label)) {
+	if len(*l) < pb.MaxReplicaCount && (label == "" || !slices.Contains(*l, label)) {
 		*l = append(*l, label)
 	}
 }
@@ -90,7 +92,7 @@ func (s *Shard) isRepair(action Action) bool {
 // listDegradedShards returns the shards that may need a voter and can take an action, the most urgent first.
 func (p *planner) listDegradedShards() (degraded []*shard) {
 	for _, s := range p.shards {
-		if !s.busy && (len(s.voters) < ReplicationFactor || !s.hasAvailableVoters()) {
+		if !s.busy && (len(s.voters) < p.getVoterTarget(s) || !s.hasAvailableVoters()) {
 			degraded = append(degraded, s)
 		}
 	}
@@ -151,7 +153,7 @@ func (p *planner) drain(s *shard) {
 // waits than moves a replica to the machine of another: a write that two voters
 // have would then be lost with one machine.
 func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
-	if len(s.voters) > ReplicationFactor {
+	if len(s.voters) > p.getVoterTarget(s) {
 		p.start(s, MoveReplica, from, nil, reason)
 		return
 	}
@@ -182,7 +184,7 @@ func (p *planner) startRepair(s *shard, from, to *node, reason Reason) {
 func (p *planner) separateVoters(s *shard, machineCount, zoneCount int) {
 	var from *node
 	worst := -1
-	machines, zones := make(labelSet, 0, ReplicationFactor), make(labelSet, 0, ReplicationFactor)
+	machines, zones := make(labelSet, 0, pb.MaxReplicaCount), make(labelSet, 0, pb.MaxReplicaCount)
 	for _, n := range s.voters {
 		machines.add(n.Machine)
 		zones.add(n.Zone)
@@ -191,9 +193,12 @@ func (p *planner) separateVoters(s *shard, machineCount, zoneCount int) {
 			from, worst = n, conflicts
 		}
 	}
-	if len(s.voters) > ReplicationFactor {
+	hasUnusedDomain := len(machines) < min(machineCount, len(s.voters)) || len(zones) < min(zoneCount, len(s.voters))
+	// Five voters can use every domain, and still have their majority in one.
+	mayBeUneven := len(s.voters) > pb.DefaultReplicaCount && (worst%machineConflict > 1 || worst/machineConflict > 1)
+	if len(s.voters) > p.getVoterTarget(s) {
 		p.start(s, MoveReplica, from, nil, ReasonVoterCount)
-	} else if worst > 0 && (len(machines) < machineCount || len(zones) < zoneCount) {
+	} else if worst > 0 && (hasUnusedDomain || mayBeUneven) {
 		if to, conflicts := p.findRepairTarget(s, from); to != nil && conflicts < worst && to.isStable() {
 			p.start(s, MoveReplica, from, to, ReasonDiversity)
 		}

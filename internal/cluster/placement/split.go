@@ -50,7 +50,7 @@ func (n *node) isDrainingBacklog() bool {
 func (p *planner) splitStepBoundShards() {
 	for _, s := range p.shards {
 		if s.Load.GetSaturatedResource() == pb.Resource_RESOURCE_ORDERED_STEP && s.canSplit() {
-			p.startSplit(s, ReplicationFactor, ReasonOrderedStep)
+			p.startSplit(s, s.getMinPartCount(), ReasonOrderedStep)
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (r *reliefRound) splitHotShards(from *node) {
 			hasRoom, spareCount = hasRoom && s.getWorkOn(from)[requestCost] >= soleShardShare*from.work[requestCost], 0
 		}
 		if hasRoom {
-			r.startSplit(s, choosePartCount(utilization, byteCount, spareCount), reliefReasons[o.resource])
+			r.startSplit(s, choosePartCount(utilization, byteCount, s.getMinPartCount(), spareCount), reliefReasons[o.resource])
 		}
 	}
 }
@@ -91,11 +91,19 @@ func (n *node) isSheddingChild(s *shard) bool {
 
 func (n *node) isBehind() bool { return !n.isAvailable() || !n.isHealthy() || n.isLagging }
 
+// getMinPartCount returns the number of voters, without one that is missing or is being replaced.
+func (s *shard) getMinPartCount() int {
+	if len(s.voters) >= pb.MaxReplicaCount {
+		return pb.MaxReplicaCount
+	}
+	return pb.DefaultReplicaCount
+}
+
 // choosePartCount returns a multiple of the number of voters, so that they lead
 // equal shares at once. Each child costs batching, so there are at most two for each spare node.
-func choosePartCount(utilization float64, byteCount uint64, spareCount int) int {
-	partCount := min(max(utilization/childUtilization, float64(byteCount/childBytes)), float64(ReplicationFactor+2*spareCount))
-	return ReplicationFactor * min(int(math.Ceil(partCount/ReplicationFactor)), pb.MaxSplitChildren/ReplicationFactor)
+func choosePartCount(utilization float64, byteCount uint64, voterCount, spareCount int) int {
+	partCount := min(max(utilization/childUtilization, float64(byteCount/childBytes)), float64(voterCount+2*spareCount))
+	return voterCount * min(int(math.Ceil(partCount/float64(voterCount))), pb.MaxSplitChildren/voterCount)
 }
 
 func (p *planner) startSplit(s *shard, partCount int, reason Reason) {

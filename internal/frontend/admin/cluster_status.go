@@ -9,7 +9,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/cluster/placement"
 )
 
 // shardCheckTimeout bounds the reading of reports together with the queries that follow it.
@@ -52,9 +51,10 @@ func (r statusReader) getCluster(ctx context.Context, request *pb.GetClusterRequ
 	}
 	cluster = cluster.CloneVT()
 	cluster.ShardCount = uint32(len(shards))
-	minVoterCount := getMinVoterCount(cluster)
+	maxVoterCount := getMaxVoterCount(cluster)
 	isDegraded := func(shard *pb.ShardStatus) bool {
-		return shard == nil || shard.Degraded || countVoters(shard.Route.GetShard()) < minVoterCount
+		descriptor := shard.GetRoute().GetShard()
+		return shard == nil || shard.Degraded || countVoters(descriptor) < min(maxVoterCount, cluster.Replication.GetReplicaCount(descriptor))
 	}
 	for _, shard := range shards {
 		cluster.ShardStatusAgeSeconds = max(cluster.ShardStatusAgeSeconds, shard.AgeSeconds)
@@ -70,19 +70,18 @@ func (r statusReader) getCluster(ctx context.Context, request *pb.GetClusterRequ
 	return cluster, nil
 }
 
-// getMinVoterCount returns the number of voters with which a shard survives the
-// loss of a node, or zero if cluster has too few active nodes for that.
-func getMinVoterCount(cluster *pb.GetClusterResponse) int {
+// getMaxVoterCount returns the number of active nodes, or zero if those are too few for a shard to survive the loss of one.
+func getMaxVoterCount(cluster *pb.GetClusterResponse) int {
 	activeCount := 0
 	for _, status := range cluster.Nodes {
 		if status.Node.State == pb.Node_STATE_ACTIVE {
 			activeCount++
 		}
 	}
-	if activeCount < placement.ReplicationFactor {
+	if activeCount < pb.DefaultReplicaCount {
 		return 0
 	}
-	return placement.ReplicationFactor
+	return activeCount
 }
 
 // countVoters returns the size of the smaller half of shard's configuration.

@@ -56,6 +56,8 @@ func describeRequest(request any) string {
 		return fmt.Sprintf("make node %d %s", request.NodeId, enumname.Format(request.State))
 	case *pb.SetAutomationRequest:
 		return map[bool]string{true: "freeze automation", false: "unfreeze automation"}[request.Frozen]
+	case *pb.SetReplicasRequest:
+		return fmt.Sprintf("set %d replicas for prefix %.100q", request.ReplicaCount, request.Prefix)
 	case *pb.SetArchiveRequest:
 		return map[bool]string{true: "start or change the archive", false: "stop the archive"}[request.Archive.IsRunning()]
 	case *pb.RecoverShardsRequest:

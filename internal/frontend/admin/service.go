@@ -198,6 +198,13 @@ func (s *Service) SetAutomation(ctx context.Context, request *pb.SetAutomationRe
 	})
 }
 
+// SetReplicas implements pb.AdminServer.
+func (s *Service) SetReplicas(ctx context.Context, request *pb.SetReplicasRequest) (*pb.SetReplicasResponse, error) {
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.SetReplicasResponse, error)) {
+		n.Directory().SetReplicas(request, done)
+	})
+}
+
 // ConfirmDisk implements pb.AdminServer.
 func (s *Service) ConfirmDisk(context.Context, *pb.ConfirmDiskRequest) (*pb.ConfirmDiskResponse, error) {
 	started, err := s.GetStartedNode()

@@ -59,6 +59,7 @@ var accessTable = map[string]access{
 	pb.Admin_ListSplits_FullMethodName:     inspectAccess,
 	pb.Admin_InitCluster_FullMethodName:    operateAccess,
 	pb.Admin_SetNodeState_FullMethodName:   operateAccess,
+	pb.Admin_SetReplicas_FullMethodName:    operateAccess,
 	pb.Admin_SetAutomation_FullMethodName:  operateAccess,
 	pb.Admin_SetArchive_FullMethodName:     operateAccess,
 	pb.Admin_SplitShard_FullMethodName:     operateAccess,

@@ -19,6 +19,7 @@ func newClusterCommand(options *globalOptions) *cobra.Command {
 		newClusterInitCommand(options),
 		newClusterStatusCommand(options),
 		newClusterEventsCommand(options),
+		newSetReplicasCommand(options),
 		newAutomationCommand(options, "freeze", "Stop automatic splits and moves", true),
 		newAutomationCommand(options, "unfreeze", "Resume automatic splits and moves", false),
 	)
@@ -27,6 +28,7 @@ func newClusterCommand(options *globalOptions) *cobra.Command {
 
 func newClusterInitCommand(options *globalOptions) *cobra.Command {
 	var layout shardLayout
+	var replicaCount uint32
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Found a cluster on started, empty nodes",
@@ -41,9 +43,15 @@ of the first attempt.`,
 			if err != nil {
 				return err
 			}
+			request := &pb.InitClusterRequest{Addresses: options.endpoints, SplitKeys: splitKeys}
+			if replicaCount != pb.DefaultReplicaCount || command.Flags().Changed("replicas") {
+				if request.ReplicaCount, err = parseReplicaCount(fmt.Sprint(replicaCount)); err != nil {
+					return err
+				}
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), localcluster.InitTimeout)
 			defer cancel()
-			response, err := admin.InitCluster(ctx, &pb.InitClusterRequest{Addresses: options.endpoints, SplitKeys: splitKeys})
+			response, err := admin.InitCluster(ctx, request)
 			if adminclient.IsTransient(err) {
 				return fmt.Errorf("%w; it is safe to run this command again", err)
 			} else if err != nil {
@@ -63,6 +71,7 @@ of the first attempt.`,
 		}),
 	}
 	layout.addFlags(command)
+	command.Flags().Uint32Var(&replicaCount, "replicas", pb.DefaultReplicaCount, "number of replicas of each shard: 3 or 5")
 	return command
 }
 

@@ -189,6 +189,9 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse, degradationC
 	}
 	printRow(output, "Cluster:", cluster.ClusterId)
 	printRow(output, "Shards:", formatShardCounts(cluster))
+	if cluster.Replication != nil {
+		printRow(output, "Replicas:", formatReplication(cluster.Replication))
+	}
 	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is missing, down or catching up", cluster.DegradedShardCount))
 	for _, cause := range degradationCauses {
 		printRow(output, "Replica:", cause)

@@ -85,7 +85,8 @@ type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []*v1.Node             `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The system shard, then the user shards in key order.
-	Shards        []*v1.Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards        []*v1.Shard           `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Replication   *v1.ReplicationPolicy `protobuf:"bytes,150,opt,name=replication,proto3" json:"replication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +131,13 @@ func (x *Plan) GetNodes() []*v1.Node {
 func (x *Plan) GetShards() []*v1.Shard {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Plan) GetReplication() *v1.ReplicationPolicy {
+	if x != nil {
+		return x.Replication
 	}
 	return nil
 }
@@ -236,8 +244,9 @@ type Settings struct {
 	// The version to which every node must raise its disk. Zero means 1, as in each version field.
 	TargetVersion uint32 `protobuf:"varint,2,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
 	// The cluster version: every node's disk has reached it.
-	Version       uint32            `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Archive       *v1.ArchiveConfig `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
+	Version       uint32                `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Replication   *v1.ReplicationPolicy `protobuf:"bytes,150,opt,name=replication,proto3" json:"replication,omitempty"`
+	Archive       *v1.ArchiveConfig     `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +300,13 @@ func (x *Settings) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Settings) GetReplication() *v1.ReplicationPolicy {
+	if x != nil {
+		return x.Replication
+	}
+	return nil
 }
 
 func (x *Settings) GetArchive() *v1.ArchiveConfig {
@@ -1183,6 +1199,7 @@ type Call struct {
 	//	*Call_ReadShardReports
 	//	*Call_Command
 	//	*Call_RetireNodes
+	//	*Call_SetReplicas
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1367,6 +1384,15 @@ func (x *Call) GetRetireNodes() *RetireNodes {
 	return nil
 }
 
+func (x *Call) GetSetReplicas() *v1.SetReplicasRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_SetReplicas); ok {
+			return x.SetReplicas
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1431,6 +1457,10 @@ type Call_RetireNodes struct {
 	RetireNodes *RetireNodes `protobuf:"bytes,150,opt,name=retire_nodes,json=retireNodes,proto3,oneof"`
 }
 
+type Call_SetReplicas struct {
+	SetReplicas *v1.SetReplicasRequest `protobuf:"bytes,151,opt,name=set_replicas,json=setReplicas,proto3,oneof"`
+}
+
 func (*Call_Join) isCall_Request() {}
 
 func (*Call_AllocateSplit) isCall_Request() {}
@@ -1460,6 +1490,8 @@ func (*Call_ReadShardReports) isCall_Request() {}
 func (*Call_Command) isCall_Request() {}
 
 func (*Call_RetireNodes) isCall_Request() {}
+
+func (*Call_SetReplicas) isCall_Request() {}
 
 // RetireNodes also allocates consecutive IDs for the shards that replace lost_shard_ids.
 type RetireNodes struct {
@@ -1781,8 +1813,9 @@ type Answer struct {
 	Events       []*v1.Event            `protobuf:"bytes,20,rep,name=events,proto3" json:"events,omitempty"`
 	Split        *v1.Split              `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
 	// For a prefix of ReadShardReports.shard_ids.
-	Shards        []*v1.ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
-	FirstShardId  uint64            `protobuf:"varint,150,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
+	Shards        []*v1.ShardStatus     `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
+	FirstShardId  uint64                `protobuf:"varint,150,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
+	Replication   *v1.ReplicationPolicy `protobuf:"bytes,151,opt,name=replication,proto3" json:"replication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1894,14 +1927,22 @@ func (x *Answer) GetFirstShardId() uint64 {
 	return 0
 }
 
+func (x *Answer) GetReplication() *v1.ReplicationPolicy {
+	if x != nil {
+		return x.Replication
+	}
+	return nil
+}
+
 var File_internal_cluster_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"Y\n" +
+	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a api/splitkv/v1/replication.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9b\x01\n" +
 	"\x04Plan\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.splitkv.v1.NodeR\x05nodes\x12)\n" +
-	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\x86\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\x12@\n" +
+	"\vreplication\x18\x96\x01 \x01(\v2\x1d.splitkv.v1.ReplicationPolicyR\vreplication\"\x86\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x1d\n" +
@@ -1911,11 +1952,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\x12\x17\n" +
 	"\ais_dead\x18\x06 \x01(\bR\x06isDead\x12\x1e\n" +
 	"\n" +
-	"is_retired\x18\x96\x01 \x01(\bR\tisRetired\"\xae\x01\n" +
+	"is_retired\x18\x96\x01 \x01(\bR\tisRetired\"\xf0\x01\n" +
 	"\bSettings\x12+\n" +
 	"\x11automation_frozen\x18\x01 \x01(\bR\x10automationFrozen\x12%\n" +
 	"\x0etarget_version\x18\x02 \x01(\rR\rtargetVersion\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\x124\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12@\n" +
+	"\vreplication\x18\x96\x01 \x01(\v2\x1d.splitkv.v1.ReplicationPolicyR\vreplication\x124\n" +
 	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"\x81\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
@@ -1995,7 +2037,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\xcd\a\n" +
+	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x93\b\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
@@ -2019,7 +2061,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"listEvents\x12V\n" +
 	"\x12read_shard_reports\x18\v \x01(\v2&.splitkv.directory.v1.ReadShardReportsH\x00R\x10readShardReports\x124\n" +
 	"\acommand\x18\f \x01(\v2\x18.splitkv.peer.v1.CommandH\x00R\acommand\x12G\n" +
-	"\fretire_nodes\x18\x96\x01 \x01(\v2!.splitkv.directory.v1.RetireNodesH\x00R\vretireNodesB\t\n" +
+	"\fretire_nodes\x18\x96\x01 \x01(\v2!.splitkv.directory.v1.RetireNodesH\x00R\vretireNodes\x12D\n" +
+	"\fset_replicas\x18\x97\x01 \x01(\v2\x1e.splitkv.v1.SetReplicasRequestH\x00R\vsetReplicasB\t\n" +
 	"\arequest\"N\n" +
 	"\vRetireNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12$\n" +
@@ -2041,7 +2084,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
 	"\vchild_count\x18\x03 \x01(\rR\n" +
 	"childCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xa8\x03\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xea\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -2053,7 +2096,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06events\x18\x14 \x03(\v2\x11.splitkv.v1.EventR\x06events\x12'\n" +
 	"\x05split\x18\b \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12/\n" +
 	"\x06shards\x18\t \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12%\n" +
-	"\x0efirst_shard_id\x18\x96\x01 \x01(\x04R\ffirstShardIdBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
+	"\x0efirst_shard_id\x18\x96\x01 \x01(\x04R\ffirstShardId\x12@\n" +
+	"\vreplication\x18\x97\x01 \x01(\v2\x1d.splitkv.v1.ReplicationPolicyR\vreplicationBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_cluster_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -2094,83 +2138,89 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Answer)(nil),                  // 21: splitkv.directory.v1.Answer
 	(*v1.Node)(nil),                 // 22: splitkv.v1.Node
 	(*v1.Shard)(nil),                // 23: splitkv.v1.Shard
-	(*v1.Route)(nil),                // 24: splitkv.v1.Route
-	(*v1.ArchiveConfig)(nil),        // 25: splitkv.v1.ArchiveConfig
-	(*peerpb.CaptureMessage)(nil),   // 26: splitkv.peer.v1.CaptureMessage
-	(*v1.NodeLoad)(nil),             // 27: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 28: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 29: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 30: splitkv.v1.SetAutomationRequest
-	(*v1.SetArchiveRequest)(nil),    // 31: splitkv.v1.SetArchiveRequest
-	(*v1.ScatterRequest)(nil),       // 32: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 33: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 34: splitkv.v1.ListSplitsRequest
-	(*v1.Event)(nil),                // 35: splitkv.v1.Event
-	(*v1.ListEventsRequest)(nil),    // 36: splitkv.v1.ListEventsRequest
-	(*peerpb.Command)(nil),          // 37: splitkv.peer.v1.Command
-	(*v1.NodeStatus)(nil),           // 38: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 39: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 40: splitkv.v1.Split
+	(*v1.ReplicationPolicy)(nil),    // 24: splitkv.v1.ReplicationPolicy
+	(*v1.Route)(nil),                // 25: splitkv.v1.Route
+	(*v1.ArchiveConfig)(nil),        // 26: splitkv.v1.ArchiveConfig
+	(*peerpb.CaptureMessage)(nil),   // 27: splitkv.peer.v1.CaptureMessage
+	(*v1.NodeLoad)(nil),             // 28: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 29: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 30: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 31: splitkv.v1.SetAutomationRequest
+	(*v1.SetArchiveRequest)(nil),    // 32: splitkv.v1.SetArchiveRequest
+	(*v1.ScatterRequest)(nil),       // 33: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 34: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 35: splitkv.v1.ListSplitsRequest
+	(*v1.Event)(nil),                // 36: splitkv.v1.Event
+	(*v1.ListEventsRequest)(nil),    // 37: splitkv.v1.ListEventsRequest
+	(*peerpb.Command)(nil),          // 38: splitkv.peer.v1.Command
+	(*v1.SetReplicasRequest)(nil),   // 39: splitkv.v1.SetReplicasRequest
+	(*v1.NodeStatus)(nil),           // 40: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 41: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 42: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	22, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
 	23, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
-	22, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
-	24, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
-	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
-	25, // 5: splitkv.directory.v1.Settings.archive:type_name -> splitkv.v1.ArchiveConfig
-	2,  // 6: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
-	6,  // 7: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
-	4,  // 8: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	24, // 9: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	22, // 10: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
-	10, // 11: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
-	14, // 12: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
-	15, // 13: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	21, // 14: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
-	9,  // 15: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
-	12, // 16: splitkv.directory.v1.Message.sent_after:type_name -> splitkv.directory.v1.LeaderTime
-	26, // 17: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
-	11, // 18: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	22, // 19: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	27, // 20: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	28, // 21: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	13, // 22: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
-	12, // 23: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
-	0,  // 24: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 25: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	24, // 26: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	12, // 27: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
-	22, // 28: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
-	19, // 29: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	20, // 30: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	29, // 31: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	30, // 32: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	31, // 33: splitkv.directory.v1.Call.set_archive:type_name -> splitkv.v1.SetArchiveRequest
-	32, // 34: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	33, // 35: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	34, // 36: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	35, // 37: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
-	36, // 38: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
-	18, // 39: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	37, // 40: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
-	16, // 41: splitkv.directory.v1.Call.retire_nodes:type_name -> splitkv.directory.v1.RetireNodes
-	22, // 42: splitkv.directory.v1.LocalView.node:type_name -> splitkv.v1.Node
-	4,  // 43: splitkv.directory.v1.LocalView.page:type_name -> splitkv.directory.v1.Page
-	22, // 44: splitkv.directory.v1.LocalView.addresses:type_name -> splitkv.v1.Node
-	23, // 45: splitkv.directory.v1.LocalView.shards:type_name -> splitkv.v1.Shard
-	22, // 46: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	38, // 47: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	39, // 48: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	40, // 49: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	35, // 50: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	40, // 51: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	28, // 52: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	24, // 2: splitkv.directory.v1.Plan.replication:type_name -> splitkv.v1.ReplicationPolicy
+	22, // 3: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
+	25, // 4: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
+	3,  // 5: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
+	24, // 6: splitkv.directory.v1.Settings.replication:type_name -> splitkv.v1.ReplicationPolicy
+	26, // 7: splitkv.directory.v1.Settings.archive:type_name -> splitkv.v1.ArchiveConfig
+	2,  // 8: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
+	6,  // 9: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
+	4,  // 10: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
+	25, // 11: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	22, // 12: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	10, // 13: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
+	14, // 14: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
+	15, // 15: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
+	21, // 16: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	9,  // 17: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
+	12, // 18: splitkv.directory.v1.Message.sent_after:type_name -> splitkv.directory.v1.LeaderTime
+	27, // 19: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
+	11, // 20: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
+	22, // 21: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	28, // 22: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	29, // 23: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	13, // 24: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
+	12, // 25: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
+	0,  // 26: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 27: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	25, // 28: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	12, // 29: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
+	22, // 30: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
+	19, // 31: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	20, // 32: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	30, // 33: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	31, // 34: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	32, // 35: splitkv.directory.v1.Call.set_archive:type_name -> splitkv.v1.SetArchiveRequest
+	33, // 36: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	34, // 37: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	35, // 38: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	36, // 39: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	37, // 40: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	18, // 41: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	38, // 42: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	16, // 43: splitkv.directory.v1.Call.retire_nodes:type_name -> splitkv.directory.v1.RetireNodes
+	39, // 44: splitkv.directory.v1.Call.set_replicas:type_name -> splitkv.v1.SetReplicasRequest
+	22, // 45: splitkv.directory.v1.LocalView.node:type_name -> splitkv.v1.Node
+	4,  // 46: splitkv.directory.v1.LocalView.page:type_name -> splitkv.directory.v1.Page
+	22, // 47: splitkv.directory.v1.LocalView.addresses:type_name -> splitkv.v1.Node
+	23, // 48: splitkv.directory.v1.LocalView.shards:type_name -> splitkv.v1.Shard
+	22, // 49: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	40, // 50: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	41, // 51: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	42, // 52: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	36, // 53: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	42, // 54: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	29, // 55: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	24, // 56: splitkv.directory.v1.Answer.replication:type_name -> splitkv.v1.ReplicationPolicy
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2194,6 +2244,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Call_ReadShardReports)(nil),
 		(*Call_Command)(nil),
 		(*Call_RetireNodes)(nil),
+		(*Call_SetReplicas)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
