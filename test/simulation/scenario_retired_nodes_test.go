@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 )
 
@@ -122,7 +123,7 @@ func TestRetiredNodesThatNeverStoppedRefuseClientWithRecoveredRoute(t *testing.T
 	runScenario(t, func(s *scenario) {
 		retired := []*Machine{s.leader, s.other}
 		shard := findRecovery(s.recoverWithout(retired, newRecoveryOfAll()), leftKey).NewShardId
-		s.requireNoService(retired, s.getLeaderStatus(s.follower, shard).Route.Shard.Generation)
+		s.requireNoService(retired, s.follower.Node().Routes().Get(ids.ShardID(shard)).Shard.Generation)
 	})
 }
 
