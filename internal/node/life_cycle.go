@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -49,6 +50,18 @@ func setState(batch *catalog.Batch, shard ids.ShardID, state statepb.Catalog_Sta
 			batch.Edit(shard, func(record *statepb.Catalog) { record.NeededLog = nil })
 		}
 		batch.Write(raftlog.Write{Shard: shard, Clear: true})
+	}
+}
+
+// retainTombstoneLogs moves the entries that a log of format version 1 has kept under tombstones.
+func retainTombstoneLogs(records *catalog.Catalog) {
+	for _, shard := range records.Shards() {
+		if record := records.Get(shard); isTombstone(record) && record.NeededLog != nil {
+			records.Update(nil, func(batch *catalog.Batch) {
+				batch.Edit(shard, func(record *statepb.Catalog) { record.NeededLog.Shard = cmp.Or(record.NeededLog.Shard, record.Shard) })
+				setState(batch, shard, record.State)
+			})
+		}
 	}
 }
 

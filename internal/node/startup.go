@@ -142,6 +142,7 @@ func (n *Node) Start() (err error) {
 		// Opening a store needs space. This also deletes a running split's staging, which a full disk would drop anyway.
 		_ = n.removeOrphans(nil) // The next call reports what remains.
 	}
+	retainTombstoneLogs(shared.Catalog)
 	opened, err := n.openStores()
 	if err == nil {
 		err = n.removeOrphans(opened)

@@ -1115,7 +1115,7 @@ type Catalog struct {
 	// Earlier releases ignore it.
 	Damage Catalog_Damage `protobuf:"varint,11,opt,name=damage,proto3,enum=splitkv.state.v1.Catalog_Damage" json:"damage,omitempty"`
 	// What to retain when the log of this stopped replica is reset or cleared.
-	NeededLog *RetainedLog `protobuf:"bytes,160,opt,name=needed_log,json=neededLog,proto3" json:"needed_log,omitempty"`
+	NeededLog *RetainedLog `protobuf:"bytes,70,opt,name=needed_log,json=neededLog,proto3" json:"needed_log,omitempty"`
 	// The last term in which the replica led.
 	LedTerm       uint64 `protobuf:"varint,100,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1724,7 +1724,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xba\x06\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb3\x06\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -1740,9 +1740,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x120\n" +
 	"\x14missed_cutover_epoch\x18\n" +
 	" \x01(\x06R\x12missedCutoverEpoch\x128\n" +
-	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\x12=\n" +
+	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\x12<\n" +
 	"\n" +
-	"needed_log\x18\xa0\x01 \x01(\v2\x1d.splitkv.state.v1.RetainedLogR\tneededLog\x12\x19\n" +
+	"needed_log\x18F \x01(\v2\x1d.splitkv.state.v1.RetainedLogR\tneededLog\x12\x19\n" +
 	"\bled_term\x18d \x01(\x04R\aledTerm\"\xa8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -1757,7 +1757,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
 	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
-	"\vDAMAGE_ROWS\x10\x03J\x04\bF\x10G\"\x8f\x04\n" +
+	"\vDAMAGE_ROWS\x10\x03\"\x8f\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fdisk_version\x18\x1a \x01(\rR\vdiskVersion\x12\x1d\n" +

@@ -1228,10 +1228,10 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 	if this.Damage != that.Damage {
 		return false
 	}
-	if this.LedTerm != that.LedTerm {
+	if !this.NeededLog.EqualVT(that.NeededLog) {
 		return false
 	}
-	if !this.NeededLog.EqualVT(that.NeededLog) {
+	if this.LedTerm != that.LedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2461,6 +2461,13 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedTerm))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.NeededLog != nil {
 		size, err := m.NeededLog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2469,16 +2476,9 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x4
 		i--
-		dAtA[i] = 0x82
-	}
-	if m.LedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedTerm))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0xb2
 	}
 	if m.Damage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Damage))
@@ -3395,12 +3395,12 @@ func (m *Catalog) SizeVT() (n int) {
 	if m.Damage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Damage))
 	}
-	if m.LedTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedTerm))
-	}
 	if m.NeededLog != nil {
 		l = m.NeededLog.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LedTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5977,26 +5977,7 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
-			}
-			m.LedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 160:
+		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeededLog", wireType)
 			}
@@ -6032,6 +6013,25 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
+			}
+			m.LedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9317,26 +9317,7 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
-			}
-			m.LedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 160:
+		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeededLog", wireType)
 			}
@@ -9372,6 +9353,25 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedTerm", wireType)
+			}
+			m.LedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
