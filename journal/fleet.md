@@ -10,4 +10,17 @@ Finchline's whole load needs 24 nodes of four cores, and one machine holds only 
 
 The smallest cluster that answers these is the fleet itself, with 16 drivers, small background shards and runs of two minutes. `bench/fleet/loopback.sh` has rehearsed the scripts.
 
-The run has not been made yet, so all three questions are open.
+## The first run
+
+At 454948e7, without TLS: 24 nodes of four cores, 16 drivers of three, a round trip of 2 ms, a hot shard of 2 GiB and 128 others of 64 MiB. The surge came at 30 s, the loss of a node at 70 s and that of its zone at 100 s, of 130 s. The hosts took 0.05 to 0.56 cores from the five nodes that were sampled, and their tunnels about one more. One run.
+
+| | 7502f6a (other days, 300 s) | 454948e7 |
+|---|---|---|
+| The sale's failed or unknown requests | 1,012,436 | 0 |
+| Other shards' | 116,677 | 24,915, all refused as overloaded after the zone's loss |
+| The sale's worst second: at the surge; in all | 17.8 s | 1.3 s; 2.4 s |
+| Before the surge: CPU and packets for a write | 108 us; 3.7 | 122 us; 4.6 |
+
+1. **Rounds gained nothing here.** Every request takes a gateway's hop, because the 5,000 light clients carry the background load too; the earlier run's background came from 16 busy clients. A node leads 10,700 writes/s.
+2. **The collapse is gone.** The shard split into six 0.9 s after the surge, and its children had moved 16 s later.
+3. **The node's loss failed nothing; the zone's did.** With every node saturated, placement ran dozens of moves and transfers at once, some to dead nodes, and 236 actions in all. Other shards' p99 was about 6 s for 6 s.
