@@ -71,7 +71,7 @@ func (d *dialer) connectEndpoints(ctx context.Context, timeout time.Duration, ad
 
 // discoverCluster returns nil once it has added a connection.
 func (d *dialer) discoverCluster(ctx context.Context, adoptSocket socketAdopter) error {
-	endpoints := slices.Compact(slices.Sorted(slices.Values(d.config.Endpoints)))
+	endpoints := slices.Compact(slices.Sorted(slices.Values(rpc.ExpandEndpoints(ctx, d.config.Endpoints...))))
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	sockets := make([]*greetedSocket, len(endpoints))
 	discoveryErr := d.pin.Discover(ctx, endpoints, func(ctx context.Context, index int) (_ rpc.Identity, err error) {

@@ -138,7 +138,7 @@ func (d *daemon) openRollbackDetector(logID uint64) (diskio.RollbackDetector, er
 func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.Options {
 	config := d.config
 	fs := diskio.NewScheduler(diskio.ReclaimGradually(diskio.WaitForDescriptors(vfs.Default)), config.DiskBytesPerSecond)
-	prober := &bootstrap.Prober{Dial: d.dial}
+	prober := &bootstrap.Prober{Dial: d.dial, OwnAddress: config.AdvertiseAddress}
 	return node.Options{
 		AwaitsDialBack: true, OpenObjectStore: objectstore.Open,
 
@@ -238,6 +238,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		stopMonitor := monitor.Start(httpListener, monitor.Options{
 			Logger: config.Logger, Credentials: d.credentials, Budget: config.Budget, LogSink: config.LogSink,
 			GetNode: d.admin.GetStartedNode, Server: d.server, Transport: d.transport, Admin: d.admin,
+			CheckCaughtUp: admin.NewCatchUpCheck(d.admin).Run,
 		})
 		defer stopMonitor()
 	}

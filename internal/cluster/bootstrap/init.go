@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -44,8 +45,9 @@ func (s *Service) tryInit(ctx context.Context, request *pb.InitClusterRequest) (
 	reservation := &formationpb.Reservation{InitId: rand.Text(), Address: s.options.Self.Address}
 	s.runningInits.Store(reservation.InitId, nil)
 	defer s.runningInits.Delete(reservation.InitId)
+	requested := s.listFounderEndpoints(ctx, request.Addresses)
 	all, err := s.describeAll(ctx,
-		slices.Concat(request.Addresses, []string{s.options.Self.Address}, s.options.JoinAddresses), reservation)
+		slices.Concat(requested, []string{s.options.Self.Address}, s.listFounderEndpoints(ctx, s.options.JoinAddresses)), reservation)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +66,7 @@ func (s *Service) tryInit(ctx context.Context, request *pb.InitClusterRequest) (
 	addresses := listFounderAddresses(founding, plan, descriptions)
 	found := &formationpb.BroadcastRequest_Found{Found: founding}
 	complete := &formationpb.BroadcastRequest_Complete{Complete: &formationpb.CompleteRequest{ClusterId: founding.ClusterId}}
-	arbiter := chooseArbiter(founding, all[len(request.Addresses)+1:], all[:len(request.Addresses)], all)
+	arbiter := chooseArbiter(founding, all[len(requested)+1:], all[:len(requested)], all)
 	for index, step := range []*formationpb.BroadcastRequest{
 		{Addresses: addresses[arbiter : arbiter+1], Step: found},
 		{Addresses: addresses, Step: found},
@@ -79,6 +81,31 @@ func (s *Service) tryInit(ctx context.Context, request *pb.InitClusterRequest) (
 	return &pb.InitClusterResponse{
 		ClusterId: founding.ClusterId, Nodes: plan.GetNodes(), ShardCount: uint32(len(plan.GetShards()) - 1),
 	}, nil
+}
+
+// listFounderEndpoints returns an endpoint for each IP address of a name that lists several nodes.
+// The name that one node advertises stays whole, because that node may listen on only some of its IP addresses.
+func (s *Service) listFounderEndpoints(ctx context.Context, addresses []string) []string {
+	expansions := make([][]string, len(addresses))
+	var lookups sync.WaitGroup
+	for index, address := range addresses {
+		lookups.Go(func() {
+			if expansions[index] = rpc.ExpandEndpoints(ctx, address); len(expansions[index]) == 1 {
+				return
+			}
+			advertisers := map[string]bool{}
+			for _, description := range describeNodes(ctx, s.options.Dial, expansions[index]) {
+				if description.GetNode().GetAddress() == address {
+					advertisers[description.Record.GetDiskId()] = true
+				}
+			}
+			if len(advertisers) == 1 {
+				expansions[index] = []string{address}
+			}
+		})
+	}
+	lookups.Wait()
+	return slices.Concat(expansions...)
 }
 
 // chooseArbiter returns the index of the founder that stores the plan first: the lowest disk ID

@@ -37,7 +37,7 @@ func (s *Service) FollowJoinAddresses(ctx context.Context, service *directory.Se
 			backoff.interval = describeTimeout
 			continue
 		}
-		for _, description := range describeNodes(ctx, s.options.Dial, s.options.JoinAddresses) {
+		for _, description := range describeNodes(ctx, s.options.Dial, expandAddresses(ctx, s.options.JoinAddresses...)) {
 			if id := ids.NodeID(description.GetNode().GetId()); id != 0 && description.Record.GetClusterId() == s.record.Load().ClusterId {
 				service.LearnJoinAddress(id, description.Node.Address)
 			}
@@ -49,19 +49,19 @@ func (s *Service) FollowJoinAddresses(ctx context.Context, service *directory.Se
 // whichever way, or ctx ends. It returns an error only for a refusal that a
 // retry cannot change.
 func (s *Service) JoinCluster(ctx context.Context) error {
-	addresses := s.options.JoinAddresses
 	// Each process has its own token. Reusing one would let a restored copy
 	// of the empty directory claim the ID of a node that has since voted.
 	request := &formationpb.JoinRequest{
 		Node: s.options.Self, DiskId: s.record.Load().DiskId, Token: rand.Uint64(), ClusterId: s.options.ClusterID,
 	}
 	nextLog := time.Now().Add(joinLogInterval)
-	for backoff := (retryBackoff{}); len(addresses) > 0 && backoff.wait(ctx) && !s.isMember(); {
+	for backoff := (retryBackoff{}); len(s.options.JoinAddresses) > 0 && backoff.wait(ctx) && !s.isMember(); {
 		isLogged := time.Now().After(nextLog)
 		if isLogged {
 			nextLog = time.Now().Add(joinLogInterval)
 		}
-		clusterID, discoveryErr := s.discoverCluster(ctx, &backoff)
+		addresses := expandAddresses(ctx, s.options.JoinAddresses...)
+		clusterID, discoveryErr := s.discoverCluster(ctx, addresses, &backoff)
 		for _, address := range addresses {
 			err := discoveryErr
 			if err == nil || s.record.Load().Founding != nil {
@@ -83,13 +83,13 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 
 // discoverCluster returns the cluster that the join addresses agree on. It returns
 // "" if options.ClusterID is set, because a JoinRequest then names that itself.
-func (s *Service) discoverCluster(ctx context.Context, backoff *retryBackoff) (string, error) {
+func (s *Service) discoverCluster(ctx context.Context, addresses []string, backoff *retryBackoff) (string, error) {
 	if s.options.ClusterID != "" {
 		return "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	pin, addresses := rpc.NewClusterPin(""), s.options.JoinAddresses
+	pin := rpc.NewClusterPin("")
 	retryDelays := make([]time.Duration, len(addresses))
 	err := pin.Discover(ctx, addresses, func(ctx context.Context, index int) (rpc.Identity, error) {
 		description, err := identifyNode(ctx, s.options.Dial, addresses[index])
@@ -148,6 +148,19 @@ func (s *Service) tryJoin(ctx context.Context, address string, request *formatio
 	return s.setUnusedTokens(nil)
 }
 
+// expandAddresses returns an endpoint for each IP address of addresses. A name may list
+// thousands of nodes, so a random maxParallelCalls of them stand for all.
+func expandAddresses(ctx context.Context, addresses ...string) []string {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	endpoints := rpc.ExpandEndpoints(ctx, addresses...)
+	if len(endpoints) > max(len(addresses), maxParallelCalls) {
+		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+		return endpoints[:maxParallelCalls]
+	}
+	return endpoints
+}
+
 // describeNodes returns nil for each address that does not answer.
 func describeNodes(ctx context.Context, dial Dialer, addresses []string) []*formationpb.Description {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
@@ -177,8 +190,14 @@ func CheckJoinAddresses(ctx context.Context, options Options, listenAddress stri
 	}
 	var mismatch error
 	var silentAddresses []string
-	for index, description := range describeNodes(ctx, options.Dial, options.JoinAddresses) {
-		switch address, other := options.JoinAddresses[index], description.GetRecord().GetClusterId(); {
+	var addresses, endpoints []string
+	for _, address := range options.JoinAddresses {
+		for _, endpoint := range expandAddresses(ctx, address) {
+			addresses, endpoints = append(addresses, address), append(endpoints, endpoint)
+		}
+	}
+	for index, description := range describeNodes(ctx, options.Dial, endpoints) {
+		switch address, other := addresses[index], description.GetRecord().GetClusterId(); {
 		case description == nil && address != options.Self.Address && slices.Contains(record.GetJoinAddresses(), address):
 			silentAddresses = append(silentAddresses, address)
 		case description.GetNode().GetId() == 0:

@@ -29,7 +29,7 @@ func TestWaitingNodeTakesTheDelayOfItsJoinAddress(t *testing.T) {
 	}
 	waiting.options.JoinAddresses = []string{contact.options.Self.Address}
 	var backoff retryBackoff
-	_, err := waiting.discoverCluster(t.Context(), &backoff)
+	_, err := waiting.discoverCluster(t.Context(), waiting.options.JoinAddresses, &backoff)
 	require.ErrorContains(t, err, "belongs to no cluster yet")
 	require.Greater(t, backoff.takeDelay(), maxRetryInterval)
 }

@@ -59,5 +59,6 @@ func newReadinessChecks(options Options) healthChecks {
 			}
 			return nil
 		}},
+		{"caught_up", options.CheckCaughtUp},
 	}
 }

@@ -45,6 +45,8 @@ type Options struct {
 	Transport *transport.Transport
 	Admin     dashboard.Source
 	Budget    *budget.Budget
+	// CheckCaughtUp returns what the node's voters still wait for after its start, or nil.
+	CheckCaughtUp func() error
 }
 
 // Start serves HTTP on listener, or HTTPS if there are credentials, until stop is called.

@@ -118,6 +118,7 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 		s.options.Credentials.WatchConnection(secured)
 		connection, identity = secured, security.GetIdentity(secured.ConnectionState().PeerCertificates[0])
 	}
+	watched := connection
 	protocol, connection, err := rpc.ReadPreface(connection)
 	if err != nil {
 		return nil, err
@@ -125,6 +126,7 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 	caller := &authenticatedConn{Conn: connection, connection: accepted, identity: identity}
 	if protocol == rpc.ProtocolGRPC {
 		caller.backlog.watchSocket(accepted.socket.(*eventloop.Socket))
+		caller.drainBeforeExpiry(s.options.Credentials, watched)
 		return func() { handoff.offer(caller) }, nil
 	}
 	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) (rpc.Welcome, error) {

@@ -47,6 +47,7 @@ func (s *Server) admitUnary(method string, maxBytes int, handle grpc.MethodHandl
 		return handle(service, ctx, receiver.receiveSingle, s.auditUnary)
 	}
 	return func(service any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		disableResponseCompression(ctx)
 		if err := s.authorizeCall(ctx, method); err != nil {
 			return nil, err
 		}
@@ -66,6 +67,7 @@ func (s *Server) admitUnary(method string, maxBytes int, handle grpc.MethodHandl
 // admitStream is admitUnary for the methods that stream in either direction.
 func (s *Server) admitStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	ctx := stream.Context()
+	disableResponseCompression(ctx)
 	if err := s.authorizeCall(ctx, info.FullMethod); err != nil {
 		return err
 	}

@@ -46,7 +46,9 @@ func (a *clientAccount) recordTransfer(unreportedBytes *int, byteCount int) {
 }
 
 func (c *authenticatedConn) Close() error {
-	c.release()
+	if c.release(); c.cancelDrain != nil {
+		c.cancelDrain()
+	}
 	return c.Conn.Close()
 }
 

@@ -28,6 +28,8 @@ type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	// Read extends the stream's flow-control window to byteCount.
 	Read(byteCount int) (mem.BufferSlice, error)
+	// RecvCompress returns the call's grpc-encoding.
+	RecvCompress() string
 }
 
 // messageReceiver reads the messages of one gRPC call. A message is charged whole before its body
@@ -36,6 +38,8 @@ type messageReceiver struct {
 	ctx      context.Context
 	caller   *connection
 	maxBytes int
+	// isCompressed is from the header of the current message.
+	isCompressed bool
 
 	// mutex is for the reader of a KV stream, which can outlast the call.
 	mutex sync.Mutex
@@ -84,22 +88,23 @@ func (r *messageReceiver) readSize() (int, error) {
 		return 0, err
 	}
 	size := int(binary.BigEndian.Uint32(header[1:]))
-	switch {
-	case header[0] != 0:
-		return 0, status.Error(codes.Unimplemented, "compressed messages are not supported")
-	case size > r.maxBytes:
+	if r.isCompressed = header[0] != 0; size > r.maxBytes {
 		return 0, status.Errorf(codes.InvalidArgument, "message is %d bytes; the limit is %d", size, r.maxBytes)
 	}
 	return size, nil
 }
 
-func (r *messageReceiver) readBody(size int) ([]byte, error) {
+// readBody calls chargeBytes to replace the charge of size, if the message needs more.
+func (r *messageReceiver) readBody(size int, chargeBytes func(byteCount int) bool) ([]byte, error) {
 	buffers, err := r.getStream().Read(size)
 	if err != nil {
 		return nil, convertTruncation(err)
 	}
 	defer buffers.Free()
 	r.caller.recordRequest(time.Now())
+	if r.isCompressed {
+		return r.decompress(buffers.Materialize(), chargeBytes)
+	}
 	return buffers.Materialize(), nil
 }
 
@@ -121,10 +126,11 @@ func (r *messageReceiver) receiveSingle(message any) error {
 	if err != nil {
 		return convertTruncation(err)
 	}
-	if !r.setCharge(receiving, headerBytes+size, unaryCallBytes) {
+	chargeBytes := func(byteCount int) bool { return r.setCharge(receiving, headerBytes+byteCount, unaryCallBytes) }
+	if !chargeBytes(size) {
 		return errNoRoom
 	}
-	data, err := r.readBody(size)
+	data, err := r.readBody(size, chargeBytes)
 	if err != nil {
 		return err
 	}
@@ -140,7 +146,7 @@ func (r *messageReceiver) receiveSingle(message any) error {
 	if err := decodedSize.Validate(); err != nil {
 		return convertInvalid(err)
 	}
-	if !r.setCharge(r.caller.executing, headerBytes+size+decodedSize.GetBytes(), unaryCallBytes) {
+	if !r.setCharge(r.caller.executing, headerBytes+len(data)+decodedSize.GetBytes(), unaryCallBytes) {
 		return errNoRoom
 	}
 	return decodeMessage(data, message)
@@ -154,14 +160,15 @@ func (r *messageReceiver) receiveNext(message any) error {
 	if err != nil {
 		return err
 	}
-	for !r.setCharge(receiving, size, 0) {
+	chargeBytes := func(byteCount int) bool { return r.setCharge(receiving, byteCount, 0) }
+	for !chargeBytes(size) {
 		select {
 		case <-r.ctx.Done():
 			return status.FromContextError(r.ctx.Err()).Err()
 		case <-time.After(roomPollInterval):
 		}
 	}
-	data, err := r.readBody(size)
+	data, err := r.readBody(size, chargeBytes)
 	if err != nil {
 		return err
 	}

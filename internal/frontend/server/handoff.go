@@ -57,6 +57,20 @@ type authenticatedConn struct {
 	// The bytes since Read and Write last recorded progress. gRPC has one reader and one writer.
 	unreportedReadBytes, unreportedWrittenBytes int
 	backlog                                     socketBacklog
+	// expiring ends shortly before a certificate of a gRPC connection does. cancelDrain is set with it.
+	expiring    context.Context
+	cancelDrain func()
+}
+
+// drainBeforeExpiry moves a gRPC caller to a new connection, and so to renewed certificates, before watched is closed.
+func (c *authenticatedConn) drainBeforeExpiry(nodeCredentials *security.NodeCredentials, watched net.Conn) {
+	drainable := &goAwayConn{Conn: c.Conn}
+	expiring, endStreams := context.WithCancel(context.Background())
+	c.Conn, c.expiring = drainable, expiring
+	c.cancelDrain = nodeCredentials.DrainBeforeExpiry(watched, func() {
+		drainable.goAway()
+		endStreams()
+	})
 }
 
 func (*authenticatedConn) AuthType() string { return "splitkv" }

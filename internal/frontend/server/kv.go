@@ -23,10 +23,11 @@ type kvService struct {
 
 func (k *kvService) Stream(grpcStream pb.KV_StreamServer) error {
 	caller := getCaller(grpcStream.Context())
-	stream, err := k.server.newBlockingStream(grpcBatchConn{grpcStream, caller}, caller)
+	stream, err := k.server.newBlockingStream(expiringBatchConn{grpcBatchConn{grpcStream, caller}}, caller)
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(caller.expiring, func() { stream.window.finish(errExpiring) })()
 	return stream.serve()
 }
 

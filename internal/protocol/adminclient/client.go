@@ -58,10 +58,20 @@ type endpoint struct {
 	isIdentified atomic.Bool
 }
 
-// New returns a Client that connects on first use.
+// New looks up the endpoints, and returns a Client that connects on first use.
 func New(options Options) (*Client, error) {
 	options.DialTimeout = cmp.Or(options.DialTimeout, 2*time.Second)
 	options.CallTimeout = cmp.Or(options.CallTimeout, 10*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), options.DialTimeout)
+	defer cancel()
+	// A host name also stays an endpoint itself, for when all its IP addresses have changed.
+	endpoints := rpc.ExpandEndpoints(ctx, options.Endpoints...)
+	for _, endpoint := range options.Endpoints {
+		if !slices.Contains(endpoints, endpoint) {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	options.Endpoints = endpoints
 	client := &Client{options: options, pin: rpc.NewClusterPin(options.ClusterID)}
 	client.AdminClient, client.origin = pb.NewAdminClient(client), client
 	for _, address := range options.Endpoints {

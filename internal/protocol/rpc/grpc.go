@@ -39,15 +39,18 @@ const (
 	connectionWindowBytes = 16 << 20
 	keepaliveInterval     = 10 * time.Second
 	keepaliveTimeout      = 10 * time.Second
+	// A caller that pings more often than minCallerKeepaliveInterval may be disconnected.
+	minCallerKeepaliveInterval = time.Second
 	// streamWorkerCount goroutines keep their grown stacks between unary calls.
 	streamWorkerCount = 256
 	// maxConcurrentCalls makes a caller queue further calls on its own side.
 	maxConcurrentCalls = 4096
 )
 
-// Dial returns a gRPC channel to the node at address. The channel connects on
+// Dial returns a gRPC channel to the node at endpoint. The channel connects on
 // first use. A nil tlsConfig selects plaintext.
-func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+func Dial(endpoint string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	address, _ := splitEndpoint(endpoint)
 	transportCredentials := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transportCredentials = watchedCredentials{credentials.NewTLS(tlsConfig), tlsConfig}
@@ -56,8 +59,8 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithPerRPCCredentials(releaseMetadata{}),
 		grpc.WithNoProxy(),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return systemResolver.dialTCP(ctx, net.Dialer{}, address)
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return systemResolver.dialTCP(ctx, net.Dialer{}, endpoint)
 		}),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
@@ -88,6 +91,6 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.StaticStreamWindowSize(RequestWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minCallerKeepaliveInterval / 2, PermitWithoutStream: true}),
 	}
 }

@@ -112,8 +112,9 @@ func (c *Conn) limitRetransmissions(protocol Protocol) {
 }
 
 // addServerName does what tls.Dialer does, which cannot dial an eventloop.Socket.
-func addServerName(config *tls.Config, address string) *tls.Config {
+func addServerName(config *tls.Config, endpoint string) *tls.Config {
 	if config.ServerName == "" {
+		address, _ := splitEndpoint(endpoint)
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has accepted address.
 	}

@@ -49,9 +49,13 @@ func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]string, 
 	return nil, result.Err
 }
 
-// dialTCP tries each IP address of address's host, with an equal share of the remaining time.
-func (r *hostResolver) dialTCP(ctx context.Context, dialer net.Dialer, address string) (connection net.Conn, err error) {
+// dialTCP tries each IP address of endpoint, with an equal share of the remaining time.
+func (r *hostResolver) dialTCP(ctx context.Context, dialer net.Dialer, endpoint string) (connection net.Conn, err error) {
+	address, ipAddress := splitEndpoint(endpoint)
 	host, port, err := net.SplitHostPort(address)
+	if err == nil && ipAddress != "" {
+		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+	}
 	if err != nil || host == "" || net.ParseIP(host) != nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}

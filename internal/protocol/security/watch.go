@@ -11,6 +11,9 @@ import (
 	"weak"
 )
 
+// A connection is drained between minDrainDuration and maxDrainDuration before its expiry.
+const minDrainDuration, maxDrainDuration = 500 * time.Millisecond, time.Minute
+
 // chains are the paths from one certificate to an authority that a handshake has verified.
 type chains [][]*x509.Certificate
 
@@ -55,6 +58,25 @@ func (c *NodeCredentials) WatchConnection(connection net.Conn) {
 	if _, isWatched := c.watched[key]; !isWatched {
 		c.watched[key] = watchedConnection{local: c.current.chains, remote: remote}
 	}
+}
+
+// DrainBeforeExpiry calls drain shortly before a certificate of either end of a watched connection
+// expires, so that a connection with the renewed one can take over without a failure.
+func (c *NodeCredentials) DrainBeforeExpiry(connection net.Conn, drain func()) (cancel func()) {
+	secured, isTLS := connection.(*tls.Conn)
+	if c == nil || !isTLS {
+		return func() {}
+	}
+	c.mutex.Lock()
+	ends := c.watched[weak.Make(secured)]
+	c.mutex.Unlock()
+	// Halving lets the next connections, if they still have the same certificate, meet a late renewal.
+	remaining := min(time.Until(GetExpiry(ends.local)), time.Until(GetExpiry(ends.remote)))
+	if remaining < minDrainDuration*2 {
+		return func() {}
+	}
+	timer := time.AfterFunc(remaining-min(remaining/2, maxDrainDuration), drain)
+	return func() { timer.Stop() }
 }
 
 // closeUntrusted runs at each reloadInterval while a connection is watched.

@@ -67,6 +67,7 @@ func (c *connection) receive() {
 	t.connections.Store(c, nil)
 	defer t.connections.Delete(c)
 	defer context.AfterFunc(t.ctx, func() { c.close(t.ctx.Err()) })()
+	defer t.options.Credentials.DrainBeforeExpiry(c.conn.Conn, c.finish)()
 	reader := frameReader{conn: c.conn}
 	for {
 		var batch peerpb.MessageBatch
