@@ -112,6 +112,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }} of a shard that {{ $labels.instance }} leads. `splitkv archive status` says why."
+      - alert: SplitkvDiskDamage
+        expr: increase(splitkv_scrub_damaged_files_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub has found damaged files on {{ $labels.instance }}. The node repairs them; check its disk."
+      - alert: SplitkvScrubOverdue
+        expr: splitkv_scrub_age_ratio > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not verified all its files for twice --scrub-interval."
       - alert: SplitkvLogLinesDropped
         expr: increase(splitkv_dropped_log_lines_total[10m]) > 0
         labels: {severity: warning}

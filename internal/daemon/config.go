@@ -43,6 +43,7 @@ type Config struct {
 	SpreadsAllReads        bool
 	SnapshotBytesPerSecond int64
 	DeadNodeTimeout        time.Duration
+	ScrubInterval          time.Duration
 
 	// VMClockPath is vmclock.DevicePath, or a test's file in the same format.
 	VMClockPath string
@@ -65,6 +66,9 @@ func (c *Config) Complete() error {
 	}
 	if c.DeadNodeTimeout < 0 {
 		return fmt.Errorf("--dead-node-timeout is %v; it must be positive", c.DeadNodeTimeout)
+	}
+	if c.ScrubInterval < 0 {
+		return fmt.Errorf("--scrub-interval is %v; it must be positive", c.ScrubInterval)
 	}
 	if c.Insecure && c.CertsDirectory != "" {
 		return errors.New("--insecure and --certs-dir exclude each other")

@@ -172,6 +172,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			AutoSplitBytes:         config.AutoSplitBytes,
 			SpreadsAllReads:        config.SpreadsAllReads,
 			SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
+			ScrubInterval:          config.ScrubInterval,
 		},
 		FanInConfig:     config.FanInConfig,
 		DirectoryConfig: directory.Config{DeadNodeTimeout: config.DeadNodeTimeout},

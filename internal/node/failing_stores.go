@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -11,12 +12,16 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/health"
 )
 
 // A store that keeps failing is not known to be damaged, but it pins the node's log and
 // memory. Its replica therefore stops as damaged, which is reversible, and a snapshot rebuilds it
 // in another directory. It stops only while a majority of the shard reports no
 // trouble, so a fault on all replicas stops none. See journal/bug-hang-24-failing-store.md.
+//
+// A member with only latent damage still serves, and may complete that majority beside a
+// healthy one. Of two such members, the one with the lower ID stops first.
 
 const (
 	storeFailureTimeout = 10 * time.Second
@@ -30,7 +35,19 @@ type failureSurvey struct {
 	nonce            uint64
 	// commitIndex is that of the time of the query. minIndex is the previous survey's, which a healthy member must hold.
 	commitIndex, minIndex ids.Index
-	healthyMembers        map[ids.ReplicaID]bool
+	// replies has those of the members that can serve.
+	replies map[ids.ReplicaID]*peerpb.RecoveryReply
+}
+
+// allowsStop reports whether the shard serves, and can send a snapshot, without the replica of record, which has failure.
+func (s *failureSurvey) allowsStop(record *statepb.Catalog, failure error) bool {
+	isHealthy := func(member *pb.Replica) bool {
+		reply := s.replies[member.ReplicaID()]
+		return reply != nil && !reply.Impaired
+	}
+	return slices.ContainsFunc(record.Shard.Replicas, isHealthy) && raftgroup.HasQuorum(record.Shard, func(member *pb.Replica) bool {
+		return isHealthy(member) || s.replies[member.ReplicaID()] != nil && (!health.IsLatentDamage(failure) || member.ReplicaId > record.ReplicaId)
+	})
 }
 
 // getStoreFailure returns the error that holds up the replica of record, or nil. A child
@@ -81,7 +98,7 @@ func (s *replicaSet) stopFailingReplicas() {
 			s.startSurvey(record, &failureSurvey{failureStartTime: s.shared.Runtime.Elapsed()})
 		case s.shared.Runtime.Elapsed()-survey.failureStartTime < storeFailureTimeout:
 			s.startSurvey(record, survey)
-		case raftgroup.HasQuorum(record.Shard, func(member *pb.Replica) bool { return survey.healthyMembers[member.ReplicaID()] }):
+		case survey.allowsStop(record, err):
 			s.stopFailingReplica(shard, err)
 		default:
 			s.requestSnapshotIfUnstarted(record, err)
@@ -94,7 +111,7 @@ func (s *replicaSet) startSurvey(record *statepb.Catalog, previous *failureSurve
 	shard, nonce := record.Shard.ShardID(), s.shared.Runtime.Uint64()
 	s.mu.Lock()
 	s.failureSurveys[shard] = &failureSurvey{
-		failureStartTime: previous.failureStartTime, nonce: nonce, healthyMembers: map[ids.ReplicaID]bool{},
+		failureStartTime: previous.failureStartTime, nonce: nonce, replies: map[ids.ReplicaID]*peerpb.RecoveryReply{},
 		commitIndex: s.shared.Log.Group(shard).HardState().Commit, minIndex: previous.commitIndex,
 	}
 	s.mu.Unlock()
@@ -102,13 +119,13 @@ func (s *replicaSet) startSurvey(record *statepb.Catalog, previous *failureSurve
 }
 
 func (s *replicaSet) recordSurveyReply(shard ids.ShardID, sender ids.ReplicaID, reply *peerpb.RecoveryReply) {
-	if reply.GetShard() == nil || reply.Damaged || reply.Impaired {
+	if reply.GetShard() == nil || reply.Damaged || reply.Impaired && !reply.HasOnlyLatentDamage {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if survey := s.failureSurveys[shard]; survey != nil && reply.Nonce == survey.nonce && ids.Index(reply.LastIndex) >= survey.minIndex {
-		survey.healthyMembers[sender] = true
+		survey.replies[sender] = reply
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 	"github.com/finchline/splitkv/internal/node/archiver"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/node/scrub"
 	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
@@ -142,6 +143,7 @@ type Node struct {
 	captures      captureService
 	archiver      *archiver.Archiver
 	rebuilds      rebuildSet
+	scrubber      *scrub.Scrubber
 
 	fragmentSender   *fragments.Sender
 	fragmentReceiver fragments.Receiver

@@ -42,6 +42,7 @@ func (n *Node) startPeriodicTasks() {
 			r.Maintain()
 		}
 	})
+	n.scrubber = n.startScrubber()
 	n.shared.Peers.Tick(0)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/scrub"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/reshard"
@@ -21,6 +22,9 @@ type Stats struct {
 	// WatchEventBytes is the size of the events that wait for watchers.
 	WatchEventBytes int64
 	Storage         storage.EngineStats
+	Scrub           scrub.Stats
+	// IsLogDamaged means that the node could not restart until the log has freed a segment.
+	IsLogDamaged bool
 
 	ForwardedCount, RedirectCount int64
 	AdvisedRelayCount             int
@@ -34,7 +38,7 @@ type Stats struct {
 func (n *Node) Stats() Stats {
 	stats := Stats{
 		Counters: &n.shared.Counters, Log: n.shared.Log.Stats(), LogBytes: n.shared.Log.DiskBytes(),
-		Storage:        n.shared.Engine.Stats(),
+		Storage: n.shared.Engine.Stats(), Scrub: n.scrubber.GetStats(), IsLogDamaged: n.shared.Log.HasDamagedSegment(),
 		ForwardedCount: n.gateway.ForwardedCount.Load(), RedirectCount: n.gateway.RedirectCount.Load(),
 		AdvisedRelayCount: len(n.gateway.FanIn.GetRelayAdvice().GetRelays()),
 		Leaders:           directoryHost{n}.ListLeaders(),

@@ -87,3 +87,11 @@ func (s *Store) VerifyFiles(spans []keys.Span) error { return s.db.VerifyFiles(s
 
 // VerifyLink is VerifyFiles for the store's hard link, if it has one, to another store's table at path.
 func (s *Store) VerifyLink(path string, spans []keys.Span) error { return s.db.VerifyLink(path, spans) }
+
+// ListScrubTables is database.DB.ListScrubTables.
+func (s *Store) ListScrubTables() ([]string, error) { return s.db.ListScrubTables() }
+
+// ScrubTable is database.DB.ScrubTable. It blocks on I/O.
+func (s *Store) ScrubTable(name string, spans []keys.Span) (byteCount int64, isDamaged bool, err error) {
+	return s.db.ScrubTable(name, spans)
+}

@@ -88,7 +88,7 @@ func (s *Store) SetHooks(hooks Hooks) {
 	s.db.Health.SetHook(hooks.OnCorruption)
 }
 
-// GetFailure returns the error of an operation that the store needs and keeps retrying, or nil.
+// GetFailure returns the error of an operation that the store needs and keeps retrying, else its health.LatentDamage, or nil.
 func (s *Store) GetFailure() error {
 	monitor := &s.db.Health
 	s.mu.Lock()
@@ -100,9 +100,9 @@ func (s *Store) GetFailure() error {
 	err := cmp.Or(monitor.GetFailure(health.Read), monitor.GetFailure(health.Flush))
 	// A compaction that no write waits for may never be retried.
 	if err == nil && s.db.Compactions.GetPressure() > 0 {
-		return monitor.GetFailure(health.Compaction)
+		err = monitor.GetFailure(health.Compaction)
 	}
-	return err
+	return cmp.Or(err, monitor.GetFailure(health.Scrub))
 }
 
 // ReadDurableState passes visit the mark and state of the last durable Seal. Until its

@@ -72,6 +72,7 @@ func drawOptions(seed uint64) Options {
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Storage.TableIndexBytes = tableIndexBytes
+			options.Config.ScrubInterval = time.Duration(seed/3%2) * 4 * time.Second
 			options.Config.SpreadsAllReads = seed%7 < 3
 			options.Storage.AlwaysCopiesTables = seed/4%2 == 1
 			// Selecting clients avoid a home that leads all the time, or only in surges. Half of the latter send to the leaders.

@@ -819,6 +819,7 @@ type GetNodeResponse struct {
 	TableIndex           *TableIndexStatus `protobuf:"bytes,120,opt,name=table_index,json=tableIndex,proto3" json:"table_index,omitempty"`
 	// Unset unless an archive runs.
 	Archive       *NodeArchiveStatus `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
+	Scrub         *ScrubStatus       `protobuf:"bytes,150,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +973,92 @@ func (x *GetNodeResponse) GetArchive() *NodeArchiveStatus {
 	return nil
 }
 
+func (x *GetNodeResponse) GetScrub() *ScrubStatus {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+// The background verification of a node's tables and log. It counts from the start of the process.
+type ScrubStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PassCount uint64                 `protobuf:"varint,1,opt,name=pass_count,json=passCount,proto3" json:"pass_count,omitempty"`
+	// Since the end of the last pass, or the start.
+	AgeSeconds       float64 `protobuf:"fixed64,2,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	ReadBytes        uint64  `protobuf:"varint,3,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	DamagedFileCount uint64  `protobuf:"varint,4,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
+	// The log still has a damaged segment, so a restart would fail.
+	LogDamaged    bool `protobuf:"varint,5,opt,name=log_damaged,json=logDamaged,proto3" json:"log_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubStatus) Reset() {
+	*x = ScrubStatus{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubStatus) ProtoMessage() {}
+
+func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
+func (*ScrubStatus) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ScrubStatus) GetPassCount() uint64 {
+	if x != nil {
+		return x.PassCount
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetAgeSeconds() float64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetDamagedFileCount() uint64 {
+	if x != nil {
+		return x.DamagedFileCount
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetLogDamaged() bool {
+	if x != nil {
+		return x.LogDamaged
+	}
+	return false
+}
+
 // The memory for the filters and block indexes of a node's table files.
 type TableIndexStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -987,7 +1074,7 @@ type TableIndexStatus struct {
 
 func (x *TableIndexStatus) Reset() {
 	*x = TableIndexStatus{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1086,7 @@ func (x *TableIndexStatus) String() string {
 func (*TableIndexStatus) ProtoMessage() {}
 
 func (x *TableIndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1099,7 @@ func (x *TableIndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableIndexStatus.ProtoReflect.Descriptor instead.
 func (*TableIndexStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableIndexStatus) GetLimitBytes() uint64 {
@@ -1046,7 +1133,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1145,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1158,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint64 {
@@ -1097,7 +1184,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1196,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1209,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetNodeStateResponse) GetStatus() *NodeStatus {
@@ -1141,7 +1228,7 @@ type SetAutomationRequest struct {
 
 func (x *SetAutomationRequest) Reset() {
 	*x = SetAutomationRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1240,7 @@ func (x *SetAutomationRequest) String() string {
 func (*SetAutomationRequest) ProtoMessage() {}
 
 func (x *SetAutomationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1253,7 @@ func (x *SetAutomationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAutomationRequest.ProtoReflect.Descriptor instead.
 func (*SetAutomationRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetAutomationRequest) GetFrozen() bool {
@@ -1184,7 +1271,7 @@ type SetAutomationResponse struct {
 
 func (x *SetAutomationResponse) Reset() {
 	*x = SetAutomationResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1283,7 @@ func (x *SetAutomationResponse) String() string {
 func (*SetAutomationResponse) ProtoMessage() {}
 
 func (x *SetAutomationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1296,7 @@ func (x *SetAutomationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAutomationResponse.ProtoReflect.Descriptor instead.
 func (*SetAutomationResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ListShardsRequest struct {
@@ -1226,7 +1313,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1325,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1338,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListShardsRequest) GetShardId() uint64 {
@@ -1295,7 +1382,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1394,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1407,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -1346,7 +1433,7 @@ type GetSplitRequest struct {
 
 func (x *GetSplitRequest) Reset() {
 	*x = GetSplitRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1445,7 @@ func (x *GetSplitRequest) String() string {
 func (*GetSplitRequest) ProtoMessage() {}
 
 func (x *GetSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1458,7 @@ func (x *GetSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSplitRequest.ProtoReflect.Descriptor instead.
 func (*GetSplitRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetSplitRequest) GetSplitId() uint64 {
@@ -1395,7 +1482,7 @@ type GetSplitResponse struct {
 
 func (x *GetSplitResponse) Reset() {
 	*x = GetSplitResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1494,7 @@ func (x *GetSplitResponse) String() string {
 func (*GetSplitResponse) ProtoMessage() {}
 
 func (x *GetSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1507,7 @@ func (x *GetSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSplitResponse.ProtoReflect.Descriptor instead.
 func (*GetSplitResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetSplitResponse) GetSplit() *Split {
@@ -1459,7 +1546,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1558,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1571,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type ListSplitsResponse struct {
@@ -1497,7 +1584,7 @@ type ListSplitsResponse struct {
 
 func (x *ListSplitsResponse) Reset() {
 	*x = ListSplitsResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1596,7 @@ func (x *ListSplitsResponse) String() string {
 func (*ListSplitsResponse) ProtoMessage() {}
 
 func (x *ListSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1609,7 @@ func (x *ListSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ListSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSplitsResponse) GetSplits() []*Split {
@@ -1541,7 +1628,7 @@ type AbortSplitRequest struct {
 
 func (x *AbortSplitRequest) Reset() {
 	*x = AbortSplitRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1640,7 @@ func (x *AbortSplitRequest) String() string {
 func (*AbortSplitRequest) ProtoMessage() {}
 
 func (x *AbortSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1653,7 @@ func (x *AbortSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortSplitRequest.ProtoReflect.Descriptor instead.
 func (*AbortSplitRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbortSplitRequest) GetSplitId() uint64 {
@@ -1595,7 +1682,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1694,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1707,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetId() uint64 {
@@ -1691,7 +1778,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1790,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1803,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListEventsRequest) GetShardId() uint64 {
@@ -1743,7 +1830,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1842,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1855,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1793,7 +1880,7 @@ type MoveShardRequest struct {
 
 func (x *MoveShardRequest) Reset() {
 	*x = MoveShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1892,7 @@ func (x *MoveShardRequest) String() string {
 func (*MoveShardRequest) ProtoMessage() {}
 
 func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1905,7 @@ func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveShardRequest.ProtoReflect.Descriptor instead.
 func (*MoveShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveShardRequest) GetShardId() uint64 {
@@ -1866,7 +1953,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1965,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1978,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeaderRequest) GetShardId() uint64 {
@@ -1917,7 +2004,7 @@ type VerifyShardRequest struct {
 
 func (x *VerifyShardRequest) Reset() {
 	*x = VerifyShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2016,7 @@ func (x *VerifyShardRequest) String() string {
 func (*VerifyShardRequest) ProtoMessage() {}
 
 func (x *VerifyShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2029,7 @@ func (x *VerifyShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyShardRequest.ProtoReflect.Descriptor instead.
 func (*VerifyShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyShardRequest) GetShardId() uint64 {
@@ -1961,7 +2048,7 @@ type VerifyShardResponse struct {
 
 func (x *VerifyShardResponse) Reset() {
 	*x = VerifyShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2060,7 @@ func (x *VerifyShardResponse) String() string {
 func (*VerifyShardResponse) ProtoMessage() {}
 
 func (x *VerifyShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2073,7 @@ func (x *VerifyShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyShardResponse.ProtoReflect.Descriptor instead.
 func (*VerifyShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VerifyShardResponse) GetVerifications() []*Verification {
@@ -2006,7 +2093,7 @@ type ScatterRequest struct {
 
 func (x *ScatterRequest) Reset() {
 	*x = ScatterRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2105,7 @@ func (x *ScatterRequest) String() string {
 func (*ScatterRequest) ProtoMessage() {}
 
 func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2118,7 @@ func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterRequest.ProtoReflect.Descriptor instead.
 func (*ScatterRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScatterRequest) GetStart() []byte {
@@ -2058,7 +2145,7 @@ type ScatterResponse struct {
 
 func (x *ScatterResponse) Reset() {
 	*x = ScatterResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2157,7 @@ func (x *ScatterResponse) String() string {
 func (*ScatterResponse) ProtoMessage() {}
 
 func (x *ScatterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2170,7 @@ func (x *ScatterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterResponse.ProtoReflect.Descriptor instead.
 func (*ScatterResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScatterResponse) GetPendingCount() uint32 {
@@ -2101,7 +2188,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2200,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2213,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ConfirmDiskResponse struct {
@@ -2138,7 +2225,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2237,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2250,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmDiskResponse) GetReplicaCount() uint32 {
@@ -2181,7 +2268,7 @@ type CaptureClusterRequest struct {
 
 func (x *CaptureClusterRequest) Reset() {
 	*x = CaptureClusterRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2280,7 @@ func (x *CaptureClusterRequest) String() string {
 func (*CaptureClusterRequest) ProtoMessage() {}
 
 func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2293,7 @@ func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureClusterRequest.ProtoReflect.Descriptor instead.
 func (*CaptureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type CaptureClusterResponse struct {
@@ -2224,7 +2311,7 @@ type CaptureClusterResponse struct {
 
 func (x *CaptureClusterResponse) Reset() {
 	*x = CaptureClusterResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2323,7 @@ func (x *CaptureClusterResponse) String() string {
 func (*CaptureClusterResponse) ProtoMessage() {}
 
 func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2336,7 @@ func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureClusterResponse.ProtoReflect.Descriptor instead.
 func (*CaptureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CaptureClusterResponse) GetCaptureId() uint64 {
@@ -2298,7 +2385,7 @@ type RetainCaptureRequest struct {
 
 func (x *RetainCaptureRequest) Reset() {
 	*x = RetainCaptureRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2397,7 @@ func (x *RetainCaptureRequest) String() string {
 func (*RetainCaptureRequest) ProtoMessage() {}
 
 func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2410,7 @@ func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCaptureRequest.ProtoReflect.Descriptor instead.
 func (*RetainCaptureRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetainCaptureRequest) GetCaptureId() uint64 {
@@ -2350,7 +2437,7 @@ type RetainCaptureResponse struct {
 
 func (x *RetainCaptureResponse) Reset() {
 	*x = RetainCaptureResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2449,7 @@ func (x *RetainCaptureResponse) String() string {
 func (*RetainCaptureResponse) ProtoMessage() {}
 
 func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2462,7 @@ func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCaptureResponse.ProtoReflect.Descriptor instead.
 func (*RetainCaptureResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RetainCaptureResponse) GetByteCount() uint64 {
@@ -2402,7 +2489,7 @@ type ReadShardRequest struct {
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2501,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2514,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadShardRequest) GetStart() []byte {
@@ -2483,7 +2570,7 @@ type ReadShardResponse struct {
 
 func (x *ReadShardResponse) Reset() {
 	*x = ReadShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2582,7 @@ func (x *ReadShardResponse) String() string {
 func (*ReadShardResponse) ProtoMessage() {}
 
 func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2595,7 @@ func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardResponse.ProtoReflect.Descriptor instead.
 func (*ReadShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadShardResponse) GetShard() *Shard {
@@ -2564,7 +2651,7 @@ type WritePieceRequest struct {
 
 func (x *WritePieceRequest) Reset() {
 	*x = WritePieceRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2663,7 @@ func (x *WritePieceRequest) String() string {
 func (*WritePieceRequest) ProtoMessage() {}
 
 func (x *WritePieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2676,7 @@ func (x *WritePieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePieceRequest.ProtoReflect.Descriptor instead.
 func (*WritePieceRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WritePieceRequest) GetShard() *ReadShardRequest {
@@ -2690,7 +2777,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x82\x06\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xb2\x06\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -2712,7 +2799,18 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x17host_sent_segment_count\x18\x82\x01 \x01(\x04R\x14hostSentSegmentCount\x12=\n" +
 	"\vtable_index\x18x \x01(\v2\x1c.splitkv.v1.TableIndexStatusR\n" +
 	"tableIndex\x128\n" +
-	"\aarchive\x18\xa0\x01 \x01(\v2\x1d.splitkv.v1.NodeArchiveStatusR\aarchive\"}\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x1d.splitkv.v1.NodeArchiveStatusR\aarchive\x12.\n" +
+	"\x05scrub\x18\x96\x01 \x01(\v2\x17.splitkv.v1.ScrubStatusR\x05scrub\"\xbb\x01\n" +
+	"\vScrubStatus\x12\x1d\n" +
+	"\n" +
+	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1f\n" +
+	"\vage_seconds\x18\x02 \x01(\x01R\n" +
+	"ageSeconds\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\x12,\n" +
+	"\x12damaged_file_count\x18\x04 \x01(\x04R\x10damagedFileCount\x12\x1f\n" +
+	"\vlog_damaged\x18\x05 \x01(\bR\n" +
+	"logDamaged\"}\n" +
 	"\x10TableIndexStatus\x12\x1f\n" +
 	"\vlimit_bytes\x18\x01 \x01(\x04R\n" +
 	"limitBytes\x12%\n" +
@@ -2868,7 +2966,7 @@ func file_api_splitkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(Node_State)(0),                // 0: splitkv.v1.Node.State
 	(*Node)(nil),                   // 1: splitkv.v1.Node
@@ -2880,156 +2978,158 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*GetClusterResponse)(nil),     // 7: splitkv.v1.GetClusterResponse
 	(*GetNodeRequest)(nil),         // 8: splitkv.v1.GetNodeRequest
 	(*GetNodeResponse)(nil),        // 9: splitkv.v1.GetNodeResponse
-	(*TableIndexStatus)(nil),       // 10: splitkv.v1.TableIndexStatus
-	(*SetNodeStateRequest)(nil),    // 11: splitkv.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 12: splitkv.v1.SetNodeStateResponse
-	(*SetAutomationRequest)(nil),   // 13: splitkv.v1.SetAutomationRequest
-	(*SetAutomationResponse)(nil),  // 14: splitkv.v1.SetAutomationResponse
-	(*ListShardsRequest)(nil),      // 15: splitkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 16: splitkv.v1.ListShardsResponse
-	(*GetSplitRequest)(nil),        // 17: splitkv.v1.GetSplitRequest
-	(*GetSplitResponse)(nil),       // 18: splitkv.v1.GetSplitResponse
-	(*ListSplitsRequest)(nil),      // 19: splitkv.v1.ListSplitsRequest
-	(*ListSplitsResponse)(nil),     // 20: splitkv.v1.ListSplitsResponse
-	(*AbortSplitRequest)(nil),      // 21: splitkv.v1.AbortSplitRequest
-	(*Event)(nil),                  // 22: splitkv.v1.Event
-	(*ListEventsRequest)(nil),      // 23: splitkv.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 24: splitkv.v1.ListEventsResponse
-	(*MoveShardRequest)(nil),       // 25: splitkv.v1.MoveShardRequest
-	(*TransferLeaderRequest)(nil),  // 26: splitkv.v1.TransferLeaderRequest
-	(*VerifyShardRequest)(nil),     // 27: splitkv.v1.VerifyShardRequest
-	(*VerifyShardResponse)(nil),    // 28: splitkv.v1.VerifyShardResponse
-	(*ScatterRequest)(nil),         // 29: splitkv.v1.ScatterRequest
-	(*ScatterResponse)(nil),        // 30: splitkv.v1.ScatterResponse
-	(*ConfirmDiskRequest)(nil),     // 31: splitkv.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),    // 32: splitkv.v1.ConfirmDiskResponse
-	(*CaptureClusterRequest)(nil),  // 33: splitkv.v1.CaptureClusterRequest
-	(*CaptureClusterResponse)(nil), // 34: splitkv.v1.CaptureClusterResponse
-	(*RetainCaptureRequest)(nil),   // 35: splitkv.v1.RetainCaptureRequest
-	(*RetainCaptureResponse)(nil),  // 36: splitkv.v1.RetainCaptureResponse
-	(*ReadShardRequest)(nil),       // 37: splitkv.v1.ReadShardRequest
-	(*ReadShardResponse)(nil),      // 38: splitkv.v1.ReadShardResponse
-	(*WritePieceRequest)(nil),      // 39: splitkv.v1.WritePieceRequest
-	(Resource)(0),                  // 40: splitkv.v1.Resource
-	(*ShardStatus)(nil),            // 41: splitkv.v1.ShardStatus
-	(*ReplicationPolicy)(nil),      // 42: splitkv.v1.ReplicationPolicy
-	(*ArchiveConfig)(nil),          // 43: splitkv.v1.ArchiveConfig
-	(*Verification)(nil),           // 44: splitkv.v1.Verification
-	(*NodeArchiveStatus)(nil),      // 45: splitkv.v1.NodeArchiveStatus
-	(*Split)(nil),                  // 46: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 47: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 48: splitkv.v1.Shard
-	(*Record)(nil),                 // 49: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 50: splitkv.v1.IdempotencyResult
-	(*BackupTarget)(nil),           // 51: splitkv.v1.BackupTarget
-	(*SetReplicasRequest)(nil),     // 52: splitkv.v1.SetReplicasRequest
-	(*SetArchiveRequest)(nil),      // 53: splitkv.v1.SetArchiveRequest
-	(*SplitShardRequest)(nil),      // 54: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 55: splitkv.v1.SetCopyRateRequest
-	(*RecoverShardsRequest)(nil),   // 56: splitkv.v1.RecoverShardsRequest
-	(*VerifyPieceRequest)(nil),     // 57: splitkv.v1.VerifyPieceRequest
-	(*LoadSectionRequest)(nil),     // 58: splitkv.v1.LoadSectionRequest
-	(*ProbeTargetRequest)(nil),     // 59: splitkv.v1.ProbeTargetRequest
-	(*SetReplicasResponse)(nil),    // 60: splitkv.v1.SetReplicasResponse
-	(*SetArchiveResponse)(nil),     // 61: splitkv.v1.SetArchiveResponse
-	(*SplitShardResponse)(nil),     // 62: splitkv.v1.SplitShardResponse
-	(*RecoverShardsResponse)(nil),  // 63: splitkv.v1.RecoverShardsResponse
-	(*WritePieceResponse)(nil),     // 64: splitkv.v1.WritePieceResponse
-	(*VerifyPieceResponse)(nil),    // 65: splitkv.v1.VerifyPieceResponse
-	(*LoadSectionResponse)(nil),    // 66: splitkv.v1.LoadSectionResponse
-	(*ProbeTargetResponse)(nil),    // 67: splitkv.v1.ProbeTargetResponse
+	(*ScrubStatus)(nil),            // 10: splitkv.v1.ScrubStatus
+	(*TableIndexStatus)(nil),       // 11: splitkv.v1.TableIndexStatus
+	(*SetNodeStateRequest)(nil),    // 12: splitkv.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 13: splitkv.v1.SetNodeStateResponse
+	(*SetAutomationRequest)(nil),   // 14: splitkv.v1.SetAutomationRequest
+	(*SetAutomationResponse)(nil),  // 15: splitkv.v1.SetAutomationResponse
+	(*ListShardsRequest)(nil),      // 16: splitkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 17: splitkv.v1.ListShardsResponse
+	(*GetSplitRequest)(nil),        // 18: splitkv.v1.GetSplitRequest
+	(*GetSplitResponse)(nil),       // 19: splitkv.v1.GetSplitResponse
+	(*ListSplitsRequest)(nil),      // 20: splitkv.v1.ListSplitsRequest
+	(*ListSplitsResponse)(nil),     // 21: splitkv.v1.ListSplitsResponse
+	(*AbortSplitRequest)(nil),      // 22: splitkv.v1.AbortSplitRequest
+	(*Event)(nil),                  // 23: splitkv.v1.Event
+	(*ListEventsRequest)(nil),      // 24: splitkv.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 25: splitkv.v1.ListEventsResponse
+	(*MoveShardRequest)(nil),       // 26: splitkv.v1.MoveShardRequest
+	(*TransferLeaderRequest)(nil),  // 27: splitkv.v1.TransferLeaderRequest
+	(*VerifyShardRequest)(nil),     // 28: splitkv.v1.VerifyShardRequest
+	(*VerifyShardResponse)(nil),    // 29: splitkv.v1.VerifyShardResponse
+	(*ScatterRequest)(nil),         // 30: splitkv.v1.ScatterRequest
+	(*ScatterResponse)(nil),        // 31: splitkv.v1.ScatterResponse
+	(*ConfirmDiskRequest)(nil),     // 32: splitkv.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),    // 33: splitkv.v1.ConfirmDiskResponse
+	(*CaptureClusterRequest)(nil),  // 34: splitkv.v1.CaptureClusterRequest
+	(*CaptureClusterResponse)(nil), // 35: splitkv.v1.CaptureClusterResponse
+	(*RetainCaptureRequest)(nil),   // 36: splitkv.v1.RetainCaptureRequest
+	(*RetainCaptureResponse)(nil),  // 37: splitkv.v1.RetainCaptureResponse
+	(*ReadShardRequest)(nil),       // 38: splitkv.v1.ReadShardRequest
+	(*ReadShardResponse)(nil),      // 39: splitkv.v1.ReadShardResponse
+	(*WritePieceRequest)(nil),      // 40: splitkv.v1.WritePieceRequest
+	(Resource)(0),                  // 41: splitkv.v1.Resource
+	(*ShardStatus)(nil),            // 42: splitkv.v1.ShardStatus
+	(*ReplicationPolicy)(nil),      // 43: splitkv.v1.ReplicationPolicy
+	(*ArchiveConfig)(nil),          // 44: splitkv.v1.ArchiveConfig
+	(*Verification)(nil),           // 45: splitkv.v1.Verification
+	(*NodeArchiveStatus)(nil),      // 46: splitkv.v1.NodeArchiveStatus
+	(*Split)(nil),                  // 47: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 48: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 49: splitkv.v1.Shard
+	(*Record)(nil),                 // 50: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 51: splitkv.v1.IdempotencyResult
+	(*BackupTarget)(nil),           // 52: splitkv.v1.BackupTarget
+	(*SetReplicasRequest)(nil),     // 53: splitkv.v1.SetReplicasRequest
+	(*SetArchiveRequest)(nil),      // 54: splitkv.v1.SetArchiveRequest
+	(*SplitShardRequest)(nil),      // 55: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 56: splitkv.v1.SetCopyRateRequest
+	(*RecoverShardsRequest)(nil),   // 57: splitkv.v1.RecoverShardsRequest
+	(*VerifyPieceRequest)(nil),     // 58: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),     // 59: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),     // 60: splitkv.v1.ProbeTargetRequest
+	(*SetReplicasResponse)(nil),    // 61: splitkv.v1.SetReplicasResponse
+	(*SetArchiveResponse)(nil),     // 62: splitkv.v1.SetArchiveResponse
+	(*SplitShardResponse)(nil),     // 63: splitkv.v1.SplitShardResponse
+	(*RecoverShardsResponse)(nil),  // 64: splitkv.v1.RecoverShardsResponse
+	(*WritePieceResponse)(nil),     // 65: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),    // 66: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),    // 67: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),    // 68: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
-	40, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
+	41, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
 	1,  // 2: splitkv.v1.NodeStatus.node:type_name -> splitkv.v1.Node
 	2,  // 3: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
 	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	41, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
-	42, // 7: splitkv.v1.GetClusterResponse.replication:type_name -> splitkv.v1.ReplicationPolicy
-	43, // 8: splitkv.v1.GetClusterResponse.archive:type_name -> splitkv.v1.ArchiveConfig
+	42, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	43, // 7: splitkv.v1.GetClusterResponse.replication:type_name -> splitkv.v1.ReplicationPolicy
+	44, // 8: splitkv.v1.GetClusterResponse.archive:type_name -> splitkv.v1.ArchiveConfig
 	1,  // 9: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
 	2,  // 10: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	41, // 11: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	44, // 12: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	10, // 13: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
-	45, // 14: splitkv.v1.GetNodeResponse.archive:type_name -> splitkv.v1.NodeArchiveStatus
-	0,  // 15: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
-	3,  // 16: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	41, // 17: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	46, // 18: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	47, // 19: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	44, // 20: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	46, // 21: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	22, // 22: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
-	44, // 23: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	41, // 24: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	48, // 25: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
-	48, // 26: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	49, // 27: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	50, // 28: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	37, // 29: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
-	51, // 30: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
-	4,  // 31: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 32: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 33: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	11, // 34: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	13, // 35: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	52, // 36: splitkv.v1.Admin.SetReplicas:input_type -> splitkv.v1.SetReplicasRequest
-	53, // 37: splitkv.v1.Admin.SetArchive:input_type -> splitkv.v1.SetArchiveRequest
-	15, // 38: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	54, // 39: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	17, // 40: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	19, // 41: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	23, // 42: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	21, // 43: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	55, // 44: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	25, // 45: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	26, // 46: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	27, // 47: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	29, // 48: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	31, // 49: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	56, // 50: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
-	37, // 51: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	39, // 52: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	57, // 53: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
-	58, // 54: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
-	59, // 55: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	33, // 56: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	35, // 57: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 58: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 59: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 60: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	12, // 61: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	14, // 62: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	60, // 63: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
-	61, // 64: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
-	16, // 65: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	62, // 66: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	18, // 67: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	20, // 68: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	24, // 69: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	18, // 70: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	18, // 71: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	41, // 72: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	41, // 73: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	28, // 74: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	30, // 75: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	32, // 76: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	63, // 77: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
-	38, // 78: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	64, // 79: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	65, // 80: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
-	66, // 81: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
-	67, // 82: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	34, // 83: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	36, // 84: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	58, // [58:85] is the sub-list for method output_type
-	31, // [31:58] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	42, // 11: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	45, // 12: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	11, // 13: splitkv.v1.GetNodeResponse.table_index:type_name -> splitkv.v1.TableIndexStatus
+	46, // 14: splitkv.v1.GetNodeResponse.archive:type_name -> splitkv.v1.NodeArchiveStatus
+	10, // 15: splitkv.v1.GetNodeResponse.scrub:type_name -> splitkv.v1.ScrubStatus
+	0,  // 16: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
+	3,  // 17: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
+	42, // 18: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	47, // 19: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	48, // 20: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	45, // 21: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	47, // 22: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	23, // 23: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
+	45, // 24: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	42, // 25: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	49, // 26: splitkv.v1.ReadShardRequest.lost_shards:type_name -> splitkv.v1.Shard
+	49, // 27: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	50, // 28: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	51, // 29: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	38, // 30: splitkv.v1.WritePieceRequest.shard:type_name -> splitkv.v1.ReadShardRequest
+	52, // 31: splitkv.v1.WritePieceRequest.target:type_name -> splitkv.v1.BackupTarget
+	4,  // 32: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 33: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 34: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	12, // 35: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	14, // 36: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	53, // 37: splitkv.v1.Admin.SetReplicas:input_type -> splitkv.v1.SetReplicasRequest
+	54, // 38: splitkv.v1.Admin.SetArchive:input_type -> splitkv.v1.SetArchiveRequest
+	16, // 39: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	55, // 40: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	18, // 41: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	20, // 42: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	24, // 43: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	22, // 44: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	56, // 45: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	26, // 46: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	27, // 47: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	28, // 48: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	30, // 49: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	32, // 50: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	57, // 51: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
+	38, // 52: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	40, // 53: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	58, // 54: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	59, // 55: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	60, // 56: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	34, // 57: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	36, // 58: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 59: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 60: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 61: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	13, // 62: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	15, // 63: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	61, // 64: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
+	62, // 65: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
+	17, // 66: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	63, // 67: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	19, // 68: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	21, // 69: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	25, // 70: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	19, // 71: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 72: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	42, // 73: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	42, // 74: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	29, // 75: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	31, // 76: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	33, // 77: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	64, // 78: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
+	39, // 79: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	65, // 80: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	66, // 81: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	67, // 82: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	68, // 83: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	35, // 84: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	37, // 85: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	59, // [59:86] is the sub-list for method output_type
+	32, // [32:59] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }
@@ -3049,7 +3149,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_admin_proto_rawDesc), len(file_api_splitkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

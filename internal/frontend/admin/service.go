@@ -176,6 +176,10 @@ func (s *Service) describeNode(verificationID uint64) *pb.GetNodeResponse {
 	response.TableIndex = &pb.TableIndexStatus{
 		LimitBytes: uint64(tableIndex.MaxBytes), RequiredBytes: uint64(tableIndex.RequiredBytes), MemoryShort: tableIndex.IsShort,
 	}
+	response.Scrub = &pb.ScrubStatus{
+		PassCount: uint64(stats.Scrub.PassCount), AgeSeconds: stats.Scrub.Age.Seconds(), ReadBytes: uint64(stats.Scrub.ReadBytes),
+		DamagedFileCount: uint64(stats.Scrub.DamagedFileCount), LogDamaged: stats.IsLogDamaged,
+	}
 	response.PeakBufferMemoryBytes = uint64(counters.PeakBufferMemoryBytes.Load())
 	response.PeakBufferDiskBytes = uint64(counters.PeakBufferDiskBytes.Load())
 	if verificationID != 0 {

@@ -156,6 +156,9 @@ func collectStorage(out emitter, stats node.Stats) {
 	out.emitCounter("flushed_bytes_total", "Bytes written by flushes.", float64(storage.FlushedBytes))
 	out.emitCounter("compacted_bytes_total", "Bytes written by compactions.", float64(storage.CompactedBytes))
 	out.emitGauge("running_compactions", "Compactions in progress.", float64(storage.RunningCompactionCount))
+	out.emitCounter("scrub_read_bytes_total", "Bytes that the scrub has verified.", float64(stats.Scrub.ReadBytes))
+	out.emitCounter("scrub_damaged_files_total", "Tables and log segments in which the scrub has found damage.", float64(stats.Scrub.DamagedFileCount))
+	out.emitGauge("scrub_age_ratio", "Time since the last complete scrub or the start, over --scrub-interval.", float64(stats.Scrub.Age)/float64(stats.Scrub.Interval))
 	emitCache := func(name string, size int64, hitCount, missCount uint64) {
 		out := out.withLabel("cache", name)
 		out.emitGauge("cache_bytes", "Memory that a cache holds.", float64(size))

@@ -122,6 +122,8 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		return nil, err
 	case slices.Contains(options, vfs.RandomReadsOption):
 		return &foregroundReader{File: file, limiter: s.reads}, nil
+	case slices.Contains(options, vfs.OpenOption(scrubOption{})):
+		return &scrubReader{File: file, limiter: s.reads}, nil
 	case slices.Contains(options, vfs.SequentialReadsOption):
 		return &sequentialReader{backgroundReader: backgroundReader{File: file, limiter: s.reads}}, nil
 	default:

@@ -1681,9 +1681,11 @@ type RecoveryReply struct {
 	// The sender's store is corrupt, so it cannot pass its entries on.
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The sender is recovering, or its store is failing.
-	Impaired      bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Impaired bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
+	// The sender is impaired only by damage that the scrub has found, and can still serve.
+	HasOnlyLatentDamage bool `protobuf:"varint,150,opt,name=has_only_latent_damage,json=hasOnlyLatentDamage,proto3" json:"has_only_latent_damage,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -1768,6 +1770,13 @@ func (x *RecoveryReply) GetDamaged() bool {
 func (x *RecoveryReply) GetImpaired() bool {
 	if x != nil {
 		return x.Impaired
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetHasOnlyLatentDamage() bool {
+	if x != nil {
+		return x.HasOnlyLatentDamage
 	}
 	return false
 }
@@ -3817,7 +3826,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"N\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\thas_floor\x18\x02 \x01(\bR\bhasFloorJ\x04\b<\x10=J\x04\b=\x10>\"\xff\x01\n" +
+	"\thas_floor\x18\x02 \x01(\bR\bhasFloorJ\x04\b<\x10=J\x04\b=\x10>\"\xb5\x02\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3827,7 +3836,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12)\n" +
 	"\x10confirmed_leader\x18\x06 \x01(\bR\x0fconfirmedLeader\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12\x1a\n" +
-	"\bimpaired\x18\b \x01(\bR\bimpaired\"n\n" +
+	"\bimpaired\x18\b \x01(\bR\bimpaired\x124\n" +
+	"\x16has_only_latent_damage\x18\x96\x01 \x01(\bR\x13hasOnlyLatentDamage\"n\n" +
 	"\x12DescriptorExchange\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12'\n" +

@@ -473,6 +473,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.ConfirmedLeader = m.ConfirmedLeader
 	r.Damaged = m.Damaged
 	r.Impaired = m.Impaired
+	r.HasOnlyLatentDamage = m.HasOnlyLatentDamage
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -1799,6 +1800,9 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.Impaired != that.Impaired {
+		return false
+	}
+	if this.HasOnlyLatentDamage != that.HasOnlyLatentDamage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4238,6 +4242,18 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOnlyLatentDamage {
+		i--
+		if m.HasOnlyLatentDamage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Impaired {
 		i--
@@ -6712,6 +6728,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	}
 	if m.Impaired {
 		n += 2
+	}
+	if m.HasOnlyLatentDamage {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11024,6 +11043,26 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Impaired = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyLatentDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOnlyLatentDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18720,6 +18759,26 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Impaired = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyLatentDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOnlyLatentDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

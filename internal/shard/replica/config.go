@@ -26,6 +26,8 @@ type Config struct {
 	SweepInterval time.Duration
 	// WatchRetention is how long a watch's cursor stays valid, unless the log reaches a limit.
 	WatchRetention time.Duration
+	// ScrubInterval is the time between two verifications of all of a node's files.
+	ScrubInterval time.Duration
 	// SpreadsAllReads reports every shard as busy with reads, so that tests reach follower reads without
 	// load. It is off because those take one more round trip. See journal/follower-reads.md.
 	SpreadsAllReads bool
@@ -44,6 +46,7 @@ func (c Config) WithDefaults() Config {
 		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 4<<30),
 		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),
 		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
+		ScrubInterval:          cmp.Or(c.ScrubInterval, 7*24*time.Hour),
 		// A watched on-sale logs about 10 GiB in this time.
 		WatchRetention: cmp.Or(c.WatchRetention, 15*time.Minute),
 		// 16 replicas with 2,000 writes/s each log about 34 GiB an hour. A start reads the whole log.

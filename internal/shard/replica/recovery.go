@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/recovery"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/health"
 )
 
 const (
@@ -109,10 +110,11 @@ func (c *recoveryDriver) query() {
 func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 	r := c.replica
 	reply := func(shard *pb.Shard, confirmed bool) {
-		last := r.group.log.LastEntry()
+		last, failure := r.group.log.LastEntry(), r.GetStoreFailure()
 		r.group.send(sender, &peerpb.ReplicaMessage{RecoveryReply: &peerpb.RecoveryReply{
 			Nonce: query.Nonce, Term: uint64(r.group.term), LastTerm: uint64(last.Term), LastIndex: uint64(last.Index),
-			Shard: shard, ConfirmedLeader: confirmed, Impaired: c.isActive() || r.GetStoreFailure() != nil,
+			Shard: shard, ConfirmedLeader: confirmed, Impaired: c.isActive() || failure != nil,
+			HasOnlyLatentDamage: !c.isActive() && health.IsLatentDamage(failure),
 		}})
 	}
 	r.wake()

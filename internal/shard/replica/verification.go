@@ -160,5 +160,13 @@ func (r *Replica) VerifyLink(path string) {
 	r.shared.Runtime.Go(func() { r.handleStoreError(r.store.Load().VerifyLink(path, r.View().Shard.Range().Spans())) })
 }
 
+// ListScrubTables returns the names for ScrubTable.
+func (r *Replica) ListScrubTables() ([]string, error) { return r.store.Load().ListScrubTables() }
+
+// ScrubTable verifies one table of the replica's store, and reports its damage through GetStoreFailure. It blocks on I/O.
+func (r *Replica) ScrubTable(name string) (byteCount int64, isDamaged bool, err error) {
+	return r.store.Load().ScrubTable(name, r.View().Shard.Range().Spans())
+}
+
 // GetStoreFailure returns the GetFailure of the replica's store.
 func (r *Replica) GetStoreFailure() error { return r.store.Load().GetFailure() }

@@ -38,7 +38,7 @@ type Reason string
 const (
 	ReasonTruncated Reason = "the log no longer has the entries"
 	ReasonHoldLimit Reason = "the entries are larger than a copy of the shard"
-	ReasonLogLimit  Reason = "the node's log has reached its share of the disk or of the memory"
+	ReasonLogLimit  Reason = "the node's log has reached its share of the disk or of the memory, or is damaged"
 	ReasonDiskLow   Reason = "the disk is nearly full"
 )
 

@@ -38,7 +38,7 @@ func (d *DB) continueDiagnosis(readFiles func() error, attemptCount int) {
 	case err == nil:
 		d.isDiagnosing.Store(false)
 		return
-	case !health.IsCorruption(err) && !health.IsMediaError(err):
+	case !isEvidenceOfDamage(err):
 		attemptCount = 0
 	case attemptCount == confirmationCount:
 		d.Health.ReportCorruption(fmt.Errorf("%d reads in a row failed: %w", attemptCount, err))

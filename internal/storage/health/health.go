@@ -47,6 +47,17 @@ func NewTableError(path string, err error) error {
 	return fmt.Errorf("%w: %w", ErrCorruption, &fs.PathError{Op: "read", Path: path, Err: err})
 }
 
+// LatentDamage is damage to a block that no request has read, so its store can still serve.
+type LatentDamage struct{ Cause error }
+
+func (d *LatentDamage) Error() string { return "the scrub has found damage: " + d.Cause.Error() }
+
+// IsLatentDamage reports whether err is a LatentDamage.
+func IsLatentDamage(err error) bool {
+	_, isLatent := errors.AsType[*LatentDamage](err)
+	return isLatent
+}
+
 // FindCorruptFile returns the path of the file that a corruption error names, or "".
 func FindCorruptFile(err error) string {
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {

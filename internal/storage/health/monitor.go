@@ -15,6 +15,8 @@ const (
 	Flush
 	Cut
 	Compaction
+	// Scrub fails with a LatentDamage.
+	Scrub
 	operationCount
 )
 

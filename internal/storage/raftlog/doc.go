@@ -35,5 +35,5 @@
 // # Index files
 //
 // Open does not read a segment for which IndexSegments or a shrink has written an
-// index file. Damage to such a segment is found when one of its entries is read.
+// index file. Damage to such a segment is found by ScrubSegment, or when one of its entries is read.
 package raftlog

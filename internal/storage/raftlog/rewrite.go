@@ -12,6 +12,9 @@ import (
 // The group shows no change, so its owner may go on writing. It blocks, and holds all the
 // entries in memory: an append replaces a suffix, so they must be one record.
 func (l *Log) RewriteEntries(shard ids.ShardID) {
+	if l.HasDamagedSegment() { // The read of a damaged entry would fail the log.
+		return
+	}
 	group := l.Group(shard)
 	group.mu.Lock()
 	first, last, sequence := group.truncated.Index+1, group.lastIndex(), group.sequence

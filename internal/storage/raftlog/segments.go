@@ -111,7 +111,7 @@ func (s *segmentSet) createFile(number segmentNumber) error {
 func (s *segmentSet) shouldSeal(endOffset int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return endOffset >= s.log.options.SegmentBytes && len(s.spares) > 0
+	return (endOffset >= s.log.options.SegmentBytes || s.live[len(s.live)-1].isDamaged) && len(s.spares) > 0
 }
 
 // activateNext makes the first spare the active segment.
@@ -150,7 +150,7 @@ func (s *segmentSet) maintainFiles() {
 		var err error
 		switch {
 		case len(obsolete) > 0:
-			err = s.freeSegment(obsolete[0], next, spareCount < maxSpareCount)
+			err = s.freeSegment(obsolete[0], next, spareCount < maxSpareCount && !obsolete[0].isDamaged)
 		case isSpareRequested && spareCount == 0:
 			if err = s.createFile(next); err == nil {
 				s.addSpare(next)
@@ -181,6 +181,9 @@ func (s *segmentSet) freeSegment(old *segment, next segmentNumber, shouldRecycle
 	}
 	if err != nil {
 		return err
+	}
+	if old.isDamaged { // Open would read a file whose deletion a power loss has undone.
+		s.syncNames()
 	}
 	s.mu.Lock()
 	s.obsolete = s.obsolete[1:]
@@ -246,12 +249,12 @@ func (s *segmentSet) trimSpares() {
 	}
 }
 
-// findFirstKept returns the oldest segment that overlaps the newest keepBytes.
+// findFirstKept returns the oldest segment that overlaps the newest keepBytes, and follows every damaged one that is sealed.
 func (s *segmentSet) findFirstKept(keepBytes int64) segmentNumber {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, segment := range slices.Backward(s.live) {
-		if keepBytes -= segment.usedBytes; keepBytes <= 0 {
+	for index, segment := range slices.Backward(s.live) {
+		if keepBytes -= segment.usedBytes; keepBytes <= 0 || index > 0 && s.live[index-1].isDamaged {
 			return segment.number
 		}
 	}

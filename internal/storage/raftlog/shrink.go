@@ -142,6 +142,8 @@ func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64
 	if err := diskio.WriteFile(s.fs, temporaryPath, content, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
+	s.setBeingReplaced(old, true)
+	defer s.setBeingReplaced(old, false)
 	// A read with an old extent must get the old file, or else look its entry up again.
 	return old.runWithFile(func() error {
 		if err := s.fs.Rename(temporaryPath, old.path); err != nil {
@@ -152,6 +154,12 @@ func (s *segmentSet) shrinkSegment(old *segment, live extentMap, liveBytes int64
 		old.close(errSegmentFreed)
 		return shrunk.writeIndexFile(index)
 	})
+}
+
+func (s *segmentSet) setBeingReplaced(old *segment, isBeingReplaced bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old.isBeingReplaced = isBeingReplaced
 }
 
 func (s *segmentSet) replaceSegment(old, shrunk *segment, live extentMap) {

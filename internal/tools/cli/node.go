@@ -56,6 +56,7 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 				printTableIndex(output, node.TableIndex)
 				printRow(output, "Disk:", fmt.Sprintf("%s free of %s",
 					humanize.IBytes(load.GetDiskFreeBytes()), humanize.IBytes(load.GetDiskTotalBytes())))
+				printScrub(output, node.Scrub)
 				printNodeSignals(output, load)
 				printUnavailable(output, node.UnavailableReplicas)
 			})
@@ -72,6 +73,21 @@ func printTableIndex(output io.Writer, index *pb.TableIndexStatus) {
 		text += "; short of memory, so lookups read the rest from files: raise --table-index-size or add memory"
 	}
 	printRow(output, "Table index:", text)
+}
+
+func printScrub(output io.Writer, scrub *pb.ScrubStatus) {
+	if scrub == nil {
+		return
+	}
+	text := "no complete pass yet"
+	if scrub.PassCount > 0 {
+		text = fmt.Sprintf("last pass ended %v ago", time.Duration(scrub.AgeSeconds)*time.Second)
+	}
+	text += fmt.Sprintf("; since the start, read %s, damaged files: %d", humanize.IBytes(scrub.ReadBytes), scrub.DamagedFileCount)
+	if scrub.LogDamaged {
+		text += "; the log is being repaired, so do not restart the node"
+	}
+	printRow(output, "Scrub:", text)
 }
 
 // removeNeedlessAdvice replaces the advice to confirm the disk for each of replicas whose keys are known to be served.

@@ -90,6 +90,7 @@ leaderships, finishes its requests and exits.`,
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "cap on the bytes per second of moved replicas")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", directory.DefaultDeadNodeTimeout,
 		"silence after which a node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", defaults.ScrubInterval, "time between two verifications of all tables and the log")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", outputText, "text or json")
 	flags.StringVar(&config.SeedDirectory, "seed-dir", "", "table files with which a founder's user shard starts")
