@@ -103,3 +103,27 @@ func TestOlderReleaseCannotJoinUpgradedCluster(t *testing.T) {
 		s.ErrorContains(refusal, "knows cluster version 1, but the cluster requires 3")
 	})
 }
+
+func TestMarkedLoadIsRefusedPermanentlyOnlyBeforeUpgrade(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		createMark := func(m *Machine) (response *pb.Response) {
+			request := &pb.Request{RemainingMs: 5000, Load: &pb.LoadRequest{Mark: &pb.LoadMarkRequest{
+				Action: pb.LoadMarkRequest_ACTION_CREATE, Start: []byte(leftKey), Id: []byte("digest"),
+			}}}
+			m.Send(request, func(received *pb.Response) { response = received })
+			s.WaitUntil("the node answers", func() bool { return response != nil })
+			return response
+		}
+		failure := createMark(s.follower).Failure
+		s.Equal(pb.Failure_REASON_INVALID, failure.GetReason())
+		s.Contains(failure.Message, "needs cluster version 3")
+
+		s.SetAutomation(true)
+		for _, m := range s.Machines {
+			m.InstallRelease(ids.MaxClusterVersion)
+		}
+		s.WaitUntil("a node uses the new version", func() bool { return slices.ContainsFunc(s.Machines, isUpgraded) })
+		lagging := s.Machines[slices.IndexFunc(s.Machines, func(m *Machine) bool { return !isUpgraded(m) })]
+		s.NotEqual(pb.Failure_REASON_INVALID, createMark(lagging).Failure.GetReason())
+	}, withFirstClusterVersion)
+}

@@ -194,6 +194,18 @@ func (r *Request) validateOperationCount() error {
 // IsWrite reports whether the request can change records.
 func (r *Request) IsWrite() bool { return r.Kind().IsWrite }
 
+// GetRequiredFeature returns what must be allowed before a node passes the request on, if anything, and why.
+func (r *Request) GetRequiredFeature() (feature ids.Feature, description string) {
+	if kind := r.Kind(); kind.Feature != 0 {
+		return kind.Feature, "the request is a " + kind.Name
+	}
+	// A generation proves that a leader has allowed marks, even if this node has yet to learn the version.
+	if mark := r.Load.GetMark(); mark != nil && mark.Generation == 0 {
+		return ids.FeatureSortedImport, "the request is a load with a mark"
+	}
+	return 0, ""
+}
+
 // FirstKey returns the key whose owner serves the request, which must be valid.
 func (r *Request) FirstKey() []byte { return r.Kind().getFirstKey(r) }
 

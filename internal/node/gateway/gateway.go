@@ -152,8 +152,8 @@ func (g *Gateway) answerWithoutShard(c *call) bool {
 	var failure *pb.Failure
 	if err := c.message.Validate(); err != nil {
 		failure = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
-	} else if kind := c.message.Kind(); kind.Feature != 0 {
-		failure = g.CheckFeature(kind.Feature, "the request is a "+kind.Name)
+	} else if feature, description := c.message.GetRequiredFeature(); feature != 0 {
+		failure = g.CheckFeature(feature, description)
 	}
 	switch {
 	case failure != nil:

@@ -16,11 +16,6 @@ const markKeyPrefix = "\x00load-mark/"
 // loadRowExpiry identifies the rows of marks and receipts. It is later than that of any transaction's result.
 const loadRowExpiry ids.Timestamp = pb.MaxExpiryMicros
 
-var marksNotAllowed = &pb.Failure{
-	Reason:  pb.Failure_REASON_INVALID,
-	Message: "a load with a mark needs cluster version 3",
-}
-
 func newMarkRow(mark *pb.LoadMarkRequest) *idempotencyRow {
 	storeKey := keys.AppendIdempotencyKey(nil, keys.Partition(mark.Start), []byte(markKeyPrefix))
 	return &idempotencyRow{hashedKey: hashKey(append(storeKey, mark.Id...))}
@@ -29,9 +24,9 @@ func newMarkRow(mark *pb.LoadMarkRequest) *idempotencyRow {
 // evaluateMarkedLoad writes the records and their mark in one entry, or neither.
 func (e *Evaluator) evaluateMarkedLoad(write *Write, response *pb.Response) error {
 	load, row := write.request.Load, write.idempotency
-	// A generation proves that another leader has allowed marks, even if this one has yet to learn the version.
-	if load.Mark.Generation == 0 && !e.clusterVersion.Allows(ids.FeatureSortedImport) {
-		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, marksNotAllowed
+	feature, _ := write.request.GetRequiredFeature()
+	if failure := e.checkFeature(feature); failure != nil {
+		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
 		return nil
 	}
 	stored, err := decodeLoadRow(e.idempotency.get(row.hashedKey, &row.stored))

@@ -40,7 +40,9 @@ func (s *testShard) advanceMark(previous *pb.Response, keys ...string) *pb.Respo
 func TestMarkNeedsItsClusterVersion(t *testing.T) {
 	s := newTestShard(t)
 	s.evaluator.SetClusterVersion(ids.ClusterVersion2)
-	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, s.executeLoad(newMarkedLoad(pb.LoadMarkRequest_ACTION_CREATE, nil)).Outcome)
+	response := s.executeLoad(newMarkedLoad(pb.LoadMarkRequest_ACTION_CREATE, nil))
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, response.Outcome)
+	require.True(t, response.Failure.Transient, "a gateway has allowed the load, so the leader's version only lags")
 	parent := &pb.Response{Mark: &pb.LoadMark{Generation: 7}}
 	require.NotZero(t, s.executeLoad(newMarkedLoad(pb.LoadMarkRequest_ACTION_CREATE, parent)).Mark.Generation)
 }
