@@ -26,4 +26,4 @@
 
 `TestBaseFollowsGapPromptlyDespiteSplits` is the test. `findLatestTime` is unchanged: until every log has passed the new base, the latest common time lies in the gap, and a restore to it is refused.
 
-With the strict checker, 199 of seeds 1 to 200 passed, on top of 7cb25151. Seed 147 failed before any restore: after repeated power losses of all three nodes, node 1's replica of the system shard waited two minutes for node 3 to answer its disk check. The cause is not known.
+With the strict checker, 199 of seeds 1 to 200 passed, on top of 7cb25151. Seed 147 failed before any restore: after repeated power losses of all three nodes, node 1's replica of the system shard waited two minutes for node 3 to answer its disk check. That was [HANG-46](bug-hang-46-checksum-of-shrunk-entry.md).

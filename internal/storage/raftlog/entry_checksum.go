@@ -37,8 +37,9 @@ func (g *Group) SetTruncatedChecksum(id ids.EntryID, checksum uint32) {
 }
 
 // retainChecksum requires g.mu, and precedes the truncation through last.
+// A zero checksum, that of no data, counts as unknown: a replay also finds it for an entry whose data a shrink has dropped.
 func (g *Group) retainChecksum(last ids.EntryID) {
-	if checksum, isLive := g.findLiveChecksum(last); isLive {
+	if checksum, isLive := g.findLiveChecksum(last); isLive && checksum != 0 {
 		g.droppedEntry, g.droppedChecksum = last, checksum
 	}
 }

@@ -31,3 +31,19 @@ func TestEntryChecksumSurvivesSyncTruncationAndReplay(t *testing.T) {
 	_, err := h.log.Group(1).GetEntryChecksum(snapshot)
 	require.ErrorIs(t, err, raft.ErrCompacted)
 }
+
+func TestReplayOfShrunkSegmentInventsNoChecksum(t *testing.T) {
+	h := newHarness(t, 1).openLog()
+	entry := h.newRandomEntry(1, 2, 100)
+	h.appendEntries(2, 1, 100) // pins the segment
+	h.appendDurably(Write{Shard: 1, Entries: []*raftpb.Entry{entry}})
+	h.appendEntries(3, 12, blockBytes)
+	h.appendDurably(Write{Shard: 1, TruncateThrough: 1}, Write{Shard: 3, TruncateThrough: 12})
+	h.log.ShrinkSegments(0, false)
+	h.runtime.advanceTime(0)
+	require.True(t, h.log.segments.live[0].isShrunk)
+	require.NoError(t, h.closeLog())
+
+	_, err := h.openLog().log.Group(1).GetEntryChecksum(ids.EntryID{Term: 2, Index: 1})
+	require.ErrorIs(t, err, raft.ErrCompacted)
+}
