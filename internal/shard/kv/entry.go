@@ -141,7 +141,8 @@ type entryBuilder struct {
 	// largeEffects lets successive large entries share a buffer, until the next garbage collection.
 	largeEffects weak.Pointer[[]byte]
 	// byteCount is about the size in format 1, which stands for the memory and the work of the entry.
-	byteCount int
+	byteCount         int
+	lastEncodingBytes int
 }
 
 func (b *entryBuilder) begin() {
@@ -209,7 +210,7 @@ func (b *entryBuilder) finish(control []byte) []byte {
 		b.effects[0] |= txnChangesFlag
 	}
 	encoding := b.effects
-	if cap(b.effects) > maxRetainedBufferBytes {
+	if b.lastEncodingBytes = len(encoding); cap(b.effects) > maxRetainedBufferBytes {
 		b.effects, b.largeEffects = nil, weak.Pointer[[]byte]{}
 		if len(encoding) > cap(encoding)/8 { // Frequent small entries must not keep it alive.
 			b.largeEffects = weak.Make(new(encoding))

@@ -134,9 +134,10 @@ func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.retries.prune(e.entry.LogTime)
 }
 
-// ReserveEntry makes room for byteCount more, which saves a large entry some twenty steps of growth.
+// ReserveEntry makes room for writes of byteCount, which saves a large entry some twenty steps of growth.
+// Conflicts log almost nothing, so the last entry's size bounds the room too.
 func (e *Evaluator) ReserveEntry(byteCount int) {
-	e.entry.effects = slices.Grow(e.entry.effects, byteCount)
+	e.entry.effects = slices.Grow(e.entry.effects, min(byteCount, 2*e.entry.lastEncodingBytes))
 }
 
 // EntryBytes returns the size of the entry so far, without the savings of its encoding.
