@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -64,7 +63,7 @@ func (c *resultCoder) readResult(d *decoder) (client clientID, watermark uint64,
 	c.deadline += ids.Timestamp(d.readVarint())
 	stored.sequence, stored.deadline = slot.sequence, c.deadline
 	if first&resultHasDetail != 0 {
-		stored.detail = bytes.Clone(d.readBytes(d.readUvarint()))
+		stored.detail = d.readBytes(d.readUvarint())
 	} else {
 		c.version += ids.Version(d.readVarint())
 		stored.version = c.version

@@ -24,23 +24,26 @@ func appendVarintField(buffer []byte, number protowire.Number, value uint64) []b
 	return protowire.AppendVarint(protowire.AppendTag(buffer, number, protowire.VarintType), value)
 }
 
+// detailBuffer holds the detail of one result at a time.
+type detailBuffer [64]byte
+
 // newCounterResult is newResult for a response with one counter.
-func newCounterResult(version uint64, counter int64) result {
-	detail := appendVarintField(make([]byte, 0, 32), responseOutcomeField, uint64(pb.Outcome_OUTCOME_APPLIED))
+func (b *detailBuffer) newCounterResult(version uint64, counter int64) result {
+	detail := appendVarintField(b[:0], responseOutcomeField, uint64(pb.Outcome_OUTCOME_APPLIED))
 	detail = protowire.AppendTag(appendVarintField(detail, responseVersionField, version), responseCountersField, protowire.BytesType)
 	encoded := protowire.EncodeZigZag(counter)
-	return result{detail: bytes.Clone(protowire.AppendVarint(append(detail, byte(protowire.SizeVarint(encoded))), encoded))}
+	return result{detail: protowire.AppendVarint(append(detail, byte(protowire.SizeVarint(encoded))), encoded)}
 }
 
 // newConditionResult is newResultWithoutValue, but omits the failure, and has the index of the failed
 // condition in place of its key. A retry brings that key again. It needs ids.FeatureConditionResults.
-func newConditionResult(conditionIndex int, current *pb.Record, reference uint64) result {
+func (b *detailBuffer) newConditionResult(conditionIndex int, current *pb.Record, reference uint64) result {
 	record := appendVarintField(make([]byte, 0, 32), recordVersionField, current.Version)
 	record = appendVarintField(record, recordExpiryField, uint64(current.ExpiresAtMicros))
-	detail := appendVarintField(make([]byte, 0, 64), responseIDField, reference)
+	detail := appendVarintField(b[:0], responseIDField, reference)
 	detail = appendVarintField(detail, responseOutcomeField, uint64(pb.Outcome_OUTCOME_UNKNOWN))
 	detail = protowire.AppendBytes(protowire.AppendTag(detail, responseCurrentField, protowire.BytesType), record)
-	return result{detail: bytes.Clone(appendVarintField(detail, responseConflictIndexField, uint64(conditionIndex)))}
+	return result{detail: appendVarintField(detail, responseConflictIndexField, uint64(conditionIndex))}
 }
 
 // findCondition returns the index of the first condition on key, or -1.

@@ -14,7 +14,7 @@ import (
 func TestCounterResultHasTheGeneratedEncoding(t *testing.T) {
 	for _, counter := range []int64{0, -1, 64, math.MinInt64, math.MaxInt64} {
 		response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(counter) | 1, Counters: []int64{counter}}
-		require.Equal(t, newResult(response), newCounterResult(response.Version, counter))
+		require.Equal(t, newResult(response), new(detailBuffer).newCounterResult(response.Version, counter))
 	}
 }
 

@@ -58,7 +58,7 @@ func isValueOmitted(stored *pb.Response) bool {
 func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result {
 	switch {
 	case write.isPlain() && response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 1:
-		return newCounterResult(response.Version, response.Counters[0])
+		return e.detail.newCounterResult(response.Version, response.Counters[0])
 	case len(response.Current.GetValue()) <= smallValueBytes || e.admitConflictValue(response.SizeVT(), write.id.isInDoubt):
 		return newResult(response)
 	case write.idempotency != nil: // Its row has the value.
@@ -66,7 +66,7 @@ func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result
 	}
 	reference := e.cacheConflictValue(response.Current, write.id.deadline)
 	if index := write.findCondition(response.Current.Key); index >= 0 && write.isPlain() && e.clusterVersion.Allows(ids.FeatureConditionResults) {
-		return newConditionResult(index, response.Current, reference)
+		return e.detail.newConditionResult(index, response.Current, reference)
 	}
 	return newResultWithoutValue(response, conflictValueOmitted, reference)
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -14,6 +15,8 @@ import (
 // The memory of a session with its map entry, and of a result without its detail.
 const sessionBytes, storedResultBytes = 136, 56
 
+const maxDetailChunkBytes = 1 << 10
+
 // session holds one client's results.
 type session struct {
 	watermark uint64
@@ -24,6 +27,8 @@ type session struct {
 	results   []resultHeader
 	details   []resultDetail
 	byteCount int
+	// detailChunk's spare capacity takes the next small details.
+	detailChunk []byte
 	// maxSharedSequence bounds the client's results in shared generations. It is valid until the session is shared.
 	maxSharedSequence uint64
 }
@@ -71,6 +76,7 @@ func removeFirst[T any](list []T, count int) []T {
 	return list[count:]
 }
 
+// add does not retain stored.detail.
 func (s *session) add(watermark uint64, stored storedResult) {
 	s.deadline = max(s.deadline, stored.deadline)
 	if watermark > s.watermark {
@@ -81,9 +87,24 @@ func (s *session) add(watermark uint64, stored storedResult) {
 	}
 	if stored.sequence != 0 && insertSequence(&s.results, resultHeader{stored.sequence, resultFields{stored.deadline, stored.version}}) {
 		if s.byteCount += storedResultBytes + len(stored.detail); len(stored.detail) > 0 {
-			insertSequence(&s.details, resultDetail{stored.sequence, stored.detail})
+			insertSequence(&s.details, resultDetail{stored.sequence, s.copyDetail(stored.detail)})
 		}
 	}
+}
+
+// copyDetail lets a busy client's details share allocations. Its results leave roughly in the
+// order in which they came, so a chunk is retained little longer than each of its details.
+func (s *session) copyDetail(detail []byte) []byte {
+	chunkBytes := min(s.byteCount/4, maxDetailChunkBytes)
+	if len(detail) > cap(s.detailChunk) && 4*len(detail) > chunkBytes {
+		return bytes.Clone(detail)
+	}
+	if len(detail) > cap(s.detailChunk) {
+		s.detailChunk = make([]byte, 0, chunkBytes)
+	}
+	copied := append(s.detailChunk, detail...)
+	s.detailChunk = copied[len(copied):]
+	return slices.Clip(copied)
 }
 
 func (s *session) getResult(index int) storedResult {

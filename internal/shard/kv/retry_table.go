@@ -117,7 +117,6 @@ func (t *RetryTable) Apply(results []byte, logTime ids.Timestamp) error {
 		if d.err != nil {
 			return d.err
 		}
-		stored.detail = bytes.Clone(stored.detail) // a result must not pin its log entry
 		t.add(client, watermark, stored)
 	}
 	return nil
