@@ -13,7 +13,7 @@ import (
 const RequestOverheadBytes = 640
 
 // maxIdleCapacity bounds the array that an empty Queue keeps.
-const maxIdleCapacity = 4096
+const maxIdleCapacity = 8192
 
 // A queue of longQueueCount requests that has not kept up for maxOverloadWait takes no more
 // forwards. Only senders that have had no reply, or know no credits, can make it that long.
@@ -30,8 +30,9 @@ type Item interface {
 // before each batch of Push calls, and after its last change to the queue. Only
 // Update touches shared state. A Queue is not safe for concurrent use.
 type Queue[T Item] struct {
-	entries   []entry[T]
-	byteCount int
+	// entries lie in storage, whose other elements are zero.
+	entries, storage []entry[T]
+	byteCount        int
 	// No entry expires before nextExpiry.
 	nextExpiry time.Duration
 
@@ -77,8 +78,23 @@ func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 	if q.isLong && deadline.IsForwarded {
 		return BusyFailure
 	}
+	q.reserveEntries(1)
 	q.entries = append(q.entries, q.addEntry(item, deadline, size))
 	return nil
+}
+
+// reserveEntries makes room for count more. A queue that never drains keeps its storage, and moves back to the start of it.
+func (q *Queue[T]) reserveEntries(count int) {
+	total := len(q.entries) + count
+	if total <= cap(q.entries) {
+		return
+	}
+	if 2*total > len(q.storage) || len(q.storage) > max(8*total, maxIdleCapacity) {
+		q.storage = make([]entry[T], 2*total)
+	}
+	previous := q.entries
+	q.entries = append(q.storage[:0], previous...)
+	clear(previous)
 }
 
 // Requeue returns items that Pop gave out, and that were not served, to the head.
@@ -87,6 +103,7 @@ func (q *Queue[T]) Requeue(items []T) {
 	for index, item := range items {
 		entries[index] = q.addEntry(item, item.GetDeadline(), item.GetSize())
 	}
+	q.reserveEntries(len(entries))
 	q.entries = slices.Insert(q.entries, 0, entries...)
 }
 
@@ -112,17 +129,11 @@ func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, siz
 		}
 	}
 	clear(q.entries[:count])
-	switch rest := q.entries[count:]; {
-	case len(rest) > 0 && len(rest) <= count:
-		// Moving a short rest keeps the array's capacity.
-		q.entries = append(q.entries[:0], rest...)
-		clear(rest)
-	case len(rest) > 0:
-		q.entries = rest
-	case cap(q.entries) > maxIdleCapacity:
-		q.entries = nil
-	default:
-		q.entries = q.entries[:0]
+	if q.entries = q.entries[count:]; len(q.entries) == 0 {
+		if len(q.storage) > maxIdleCapacity {
+			q.storage = nil
+		}
+		q.entries = q.storage[:0]
 	}
 	return items, size, expired
 }
@@ -161,7 +172,7 @@ func (q *Queue[T]) RemoveAll() []T {
 	for index := range q.entries {
 		items[index] = q.entries[index].item
 	}
-	q.entries, q.byteCount = nil, 0
+	q.entries, q.storage, q.byteCount = nil, nil, 0
 	q.account.Set(0)
 	return items
 }

@@ -13,6 +13,8 @@ type callSummary struct {
 	cost                          int32
 	isWrite, setsTTL, readsRecord bool
 	onlyDeletes                   bool
+	// confirmed saves the clockGate an allocation on the Raft queue.
+	confirmed confirmedCall
 }
 
 func summarizeCalls(calls []Call) []callSummary {

@@ -121,7 +121,7 @@ func (l *leader) admit(calls []Call, summaries []callSummary) {
 	l.updateAdmission()
 	for index, call := range calls {
 		prefetchCall(calls, index)
-		summary := summaries[index]
+		summary := &summaries[index]
 		l.load.countArrival(call, int(summary.cost))
 		switch {
 		case !summary.isWrite:
