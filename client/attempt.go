@@ -47,8 +47,10 @@ func (d *dispatcher) getAttemptDeadline(call *call) time.Duration {
 	return call.SentAt + nodeselect.LiveTimeoutFactor*call.retry.GetAttemptTimeout(d.config.AttemptTimeout)
 }
 
+// scheduleAttemptCheck rounds the time up, so that a busy client's calls share groups in the schedule.
 func (d *dispatcher) scheduleAttemptCheck(call *call, now time.Duration) {
-	d.schedule.wakeCallAt(call, min(d.selector.GetAttemptCheckTime(&call.Call, now), d.getAttemptDeadline(call)))
+	checkTime, resolution := min(d.selector.GetAttemptCheckTime(&call.Call, now), d.getAttemptDeadline(call)), d.config.AttemptTimeout/256
+	d.schedule.wakeCallAt(call, checkTime.Truncate(resolution)+resolution)
 }
 
 func (d *dispatcher) checkAttempt(call *call, now time.Duration) {

@@ -48,8 +48,9 @@ type call struct {
 	// roomWaitStart is when the call last began to wait for room under an InFlightLimit.
 	roomWaitStart time.Duration
 
-	wakeAt        time.Duration
-	scheduleIndex int
+	wakeAt                       time.Duration
+	scheduleIndex                int
+	previousInGroup, nextInGroup *call
 
 	result *pb.Response // set once finished
 
@@ -117,7 +118,7 @@ func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done 
 }
 
 func (d *dispatcher) checkAdmission(call *call) *pb.Response {
-	switch pendingCount := len(d.schedule.calls); {
+	switch pendingCount := d.schedule.callCount; {
 	case d.closed:
 		return newRejection(ReasonUnavailable, closedMessage)
 	case call.RequestBytes > maxEncodedRequestBytes:

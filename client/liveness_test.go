@@ -101,7 +101,7 @@ func TestLargeWriteRestartsEarlyAndOnlyOnce(t *testing.T) {
 	f.advanceClock(550 * time.Millisecond)
 	require.Equal(t, 2, f.countRepeats(), "the put's attempts")
 	require.Nil(t, getFirstConnection(f.testClient), "the rest of the first attempt is discarded")
-	waitUntilLocked(t, f.testClient, func() bool { return !f.schedule.calls[0].connection.isCheapToRestart(time.Second, readClock()) })
+	waitUntilLocked(t, f.testClient, func() bool { return !f.schedule.getFirstCall().connection.isCheapToRestart(time.Second, readClock()) })
 }
 
 func TestWriteDoesNotWaitBehindLargeResponses(t *testing.T) {

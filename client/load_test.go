@@ -35,7 +35,7 @@ func TestLoadReportsEveryPartAfterOneFails(t *testing.T) {
 	require.Eventually(t, func() bool {
 		c.mutex.Lock()
 		defer c.unlock()
-		return len(c.schedule.calls) == 1
+		return c.schedule.callCount == 1
 	}, testTimeout, 10*time.Millisecond)
 	c.Close()
 	var unknown *UnknownError

@@ -81,7 +81,7 @@ func TestRetryWaitsUntilPreviousAttemptIsEncoded(t *testing.T) {
 	c := cluster.connect(Config{NaiveRetries: true})
 	_, resume := submitUnencoded(t, c, "a")
 	cluster.nodes[0].closeConnections()
-	waitUntilLocked(t, c, func() bool { return c.schedule.calls[0].connection == nil })
+	waitUntilLocked(t, c, func() bool { return c.schedule.getFirstCall().connection == nil })
 	submitPut(c, "b")
 	require.Equal(t, "b", string(receive().FirstKey()))
 	resume()

@@ -63,7 +63,7 @@ func (d *dispatcher) runDueSteps(dueTime time.Duration) (isDone bool) {
 		if stepCount == maxStepsPerLock {
 			return false
 		}
-		d.advanceCall(d.schedule.calls[0].call, now)
+		d.advanceCall(d.schedule.getFirstCall(), now)
 	}
 	if d.selector.GetNextDialTime() <= now {
 		d.startDials(now)
