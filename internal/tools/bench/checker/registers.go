@@ -55,6 +55,14 @@ func (r *Registers) GetState(key int) State {
 	return state
 }
 
+// PrefetchKey starts to load what GetState will read.
+func (r *Registers) PrefetchKey(key int) {
+	prefetch.Value(&r.cells[key])
+	if r.expiries != nil {
+		prefetch.Value(&r.expiries[key])
+	}
+}
+
 // IsChanging reports whether a write has begun since the state of GetState.
 func (r *Registers) IsChanging(key int) bool { return r.segments[r.cells[key].segment].hasWrite }
 

@@ -21,21 +21,29 @@ type worker struct {
 
 	inFlightCount int
 	samples       []sample
-	spare, free   []*submission
+	spare         []completion
+	free          []*submission
 
 	// The clients' goroutines use the rest.
 	_         cpu.CacheLinePad
 	mutex     sync.Mutex
-	completed []*submission
+	completed []completion
+	_         cpu.CacheLinePad
+}
+
+// completion is apart from its submission, which so stays in the cache of the worker's core.
+type completion struct {
+	*submission
+	response *pb.Response
+	end      time.Duration
 }
 
 // submission is one request in flight.
 type submission struct {
-	lane                  *lane
-	operation             *workload.Operation
-	response              *pb.Response
-	client                Client
-	scheduled, start, end time.Duration
+	lane             *lane
+	operation        *workload.Operation
+	client           Client
+	scheduled, start time.Duration
 	// complete is the callback for Client.Submit. It is reused with the submission.
 	complete func(*pb.Response)
 }
@@ -92,23 +100,24 @@ func (w *worker) takeSubmission() *submission {
 	}
 	s := &submission{}
 	s.complete = func(response *pb.Response) {
-		s.response, s.end = response, w.options.GetTime()
+		end := w.options.GetTime()
 		w.mutex.Lock()
-		w.completed = append(w.completed, s)
+		w.completed = append(w.completed, completion{s, response, end})
 		w.mutex.Unlock()
 	}
 	return s
 }
 
 // prefetchSubmissions overlaps the cache misses of later submissions with the check of the first.
-func prefetchSubmissions(pending []*submission) {
+func prefetchSubmissions(pending []completion) {
 	if len(pending) > 6 {
-		prefetch.Object(pending[6])
+		prefetch.Object(pending[6].submission)
 		prefetch.Object(pending[4].operation)
 		prefetch.Object(pending[4].response)
 		prefetch.Object(pending[2].response.Current)
 		pending[2].operation.PrefetchAccesses()
 		if conflict := pending[1].response.Current; conflict != nil {
+			pending[1].operation.PrefetchFirstKey()
 			prefetch.Bytes(conflict.Key)
 			prefetch.Bytes(conflict.Value)
 		}
@@ -136,8 +145,9 @@ func (w *worker) checkResponses() {
 		}
 		l.generator.ReleaseOperation(s.operation)
 		l.inFlightCount--
-		s.operation, s.response = nil, nil
+		s.operation, w.free = nil, append(w.free, s.submission)
 	}
 	w.inFlightCount -= len(completed)
-	w.free, w.spare = append(w.free, completed...), completed[:0]
+	clear(completed)
+	w.spare = completed[:0]
 }

@@ -39,6 +39,8 @@ type Generator struct {
 	checkouts []checkout
 
 	cartSkew, counterSkew, seatRowSkew skew
+	// These are drawn ahead, so that the checker's state of each is in the cache at its turn.
+	nextCart, nextSeat int
 }
 
 func newGenerator(sale *Sale, id int) *Generator {
@@ -62,6 +64,8 @@ func newGenerator(sale *Sale, id int) *Generator {
 	g.cartSkew = newSkew(g.carts.GetKeyCount(), mix.motion, g.random)
 	g.counterSkew = newSkew(len(g.counters), mix.motion, g.random)
 	g.seatRowSkew = newSkew(seatCount/seatsPerRow, mix.motion, g.random)
+	g.drawCart(0, 0)
+	g.drawSeat(0, 0)
 	return g
 }
 
@@ -114,8 +118,20 @@ func (g *Generator) drawIndex(s *skew, attempt int, now time.Duration) int {
 	return g.random.IntN(s.size)
 }
 
-func (g *Generator) drawSeat(attempt int, now time.Duration) int {
-	return g.drawIndex(&g.seatRowSkew, attempt, now)*seatsPerRow + g.random.IntN(seatsPerRow)
+func (g *Generator) drawCart(attempt int, now time.Duration) (cart int) {
+	if cart = g.drawIndex(&g.cartSkew, attempt, now); attempt < skewedDrawCount {
+		g.carts.PrefetchKey(cart)
+		cart, g.nextCart = g.nextCart, cart
+	}
+	return cart
+}
+
+func (g *Generator) drawSeat(attempt int, now time.Duration) (seat int) {
+	if seat = g.drawIndex(&g.seatRowSkew, attempt, now)*seatsPerRow + g.random.IntN(seatsPerRow); attempt < skewedDrawCount {
+		g.seats.PrefetchKey(seat)
+		seat, g.nextSeat = g.nextSeat, seat
+	}
+	return seat
 }
 
 func (g *Generator) allocateStamp() checker.Stamp {
@@ -127,7 +143,7 @@ func (g *Generator) beginCartWrite(now time.Duration) *Operation {
 	mix := &g.sale.options.Mix
 	contends := g.random.Float64() < mix.cartContention
 	for attempt := range maxDrawCount {
-		cart := g.drawIndex(&g.cartSkew, attempt, now)
+		cart := g.drawCart(attempt, now)
 		if !g.carts.CanBegin(cart) || g.carts.IsChanging(cart) && !contends {
 			continue
 		}
@@ -222,7 +238,7 @@ func (g *Generator) beginGet(now time.Duration) *Operation {
 		if draw < mix.counters+mix.seats {
 			t, index = seatTable, g.drawSeat(attempt, now)
 		} else {
-			index = g.drawIndex(&g.cartSkew, attempt, now)
+			index = g.drawCart(attempt, now)
 		}
 		if registers := g.getRegisters(t); registers.CanBegin(index) {
 			operation := g.newGet(t, index)

@@ -25,16 +25,20 @@ type Operation struct {
 	accesses []checker.Access
 	floor    checker.Count
 
-	storage   *operationStorage
+	block     *operationBlock
 	generator *Generator
 }
 
 // PrefetchAccesses starts to load what EndOperation will read.
 func (o *Operation) PrefetchAccesses() {
+	prefetch.Object(&o.block.condition)
 	for index, access := range o.accesses {
 		o.generator.getRegisters(o.getAccessTable(index)).PrefetchAccess(access)
 	}
 }
+
+// PrefetchFirstKey starts to load the key that most conflicts name.
+func (o *Operation) PrefetchFirstKey() { prefetch.Bytes(o.block.condition.Key) }
 
 // operationStorage holds the parts of a request. It is reused, so that the
 // driver's garbage collector does not limit what it can measure.
@@ -44,7 +48,6 @@ type operationStorage struct {
 	mutations  []*pb.Mutation
 	// unused is the empty slice at the end of the used part of the block's buffer, or of this larger one.
 	buffer, unused []byte
-	block          *operationBlock
 }
 
 // operationBlock holds all that a write of one key needs, so that its address suffices to prefetch it.
@@ -63,7 +66,7 @@ type operationBlock struct {
 func newOperationBlock() *operationBlock {
 	b := &operationBlock{}
 	b.conditions[0], b.mutations[0], b.operation.accesses = &b.condition, &b.mutation, b.accesses[:0]
-	b.storage = operationStorage{conditions: b.conditions[:], mutations: b.mutations[:], block: b}
+	b.storage = operationStorage{conditions: b.conditions[:], mutations: b.mutations[:]}
 	return b
 }
 
@@ -72,7 +75,7 @@ func (g *Generator) ReleaseOperation(operation *Operation) {
 	// The operations of one backlog would lengthen every later garbage collection.
 	const maxReleasedCount = 2048
 	if len(g.released) < maxReleasedCount {
-		g.released = append(g.released, operation.storage.block)
+		g.released = append(g.released, operation.block)
 	}
 }
 
@@ -86,7 +89,7 @@ func (g *Generator) newOperation(t table, index int) *Operation {
 		prefetch.Object(g.released[last-1])
 	}
 	operation := &block.operation
-	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: &block.storage, generator: g}
+	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], block: block, generator: g}
 	section, _ := g.sale.layout.locateKey(operation.address)
 	if g.sale.options.Mix.hasHotPartition && t != cartTable {
 		section = sectionCount / 2
@@ -111,12 +114,12 @@ func (g *Generator) newWrite(t table, first, count int, write checker.Write, val
 // newTxn returns an empty transaction with room for keyCount calls of addWrite.
 func (g *Generator) newTxn(t table, first, keyCount int) *Operation {
 	operation := g.newOperation(t, first)
-	storage := operation.storage
+	storage := &operation.block.storage
 	for len(storage.mutations) < keyCount {
 		storage.conditions, storage.mutations = append(storage.conditions, &pb.Condition{}), append(storage.mutations, &pb.Mutation{})
 	}
 	storage.txn = pb.TxnRequest{}
-	storage.unused, operation.Request.Txn = storage.block.buffer[:0], &storage.txn
+	storage.unused, operation.Request.Txn = operation.block.buffer[:0], &storage.txn
 	if byteCount := keyCount * (g.sale.layout.getMaxKeyBytes() + valueBytes); byteCount > cap(storage.unused) {
 		storage.buffer = slices.Grow(storage.buffer, byteCount)
 		storage.unused = storage.buffer
@@ -130,7 +133,7 @@ func (g *Generator) newTxn(t table, first, keyCount int) *Operation {
 }
 
 func (g *Generator) addWrite(operation *Operation, target address, write checker.Write, valueSize int) {
-	storage, count := operation.storage, len(operation.storage.txn.Mutations)+1
+	storage, count := &operation.block.storage, len(operation.block.storage.txn.Mutations)+1
 	storage.txn.Conditions, storage.txn.Mutations = storage.conditions[:count:count], storage.mutations[:count:count]
 	condition, mutation := storage.conditions[count-1], storage.mutations[count-1]
 	*condition, *mutation = pb.Condition{}, pb.Mutation{}
@@ -150,7 +153,7 @@ func (g *Generator) addWrite(operation *Operation, target address, write checker
 
 func (g *Generator) newIncrement(counter int) *Operation {
 	operation := g.newTxn(counterTable, counter, 1)
-	storage := operation.storage
+	storage := &operation.block.storage
 	key := g.sale.layout.appendKey(storage.unused, operation.address)
 	*storage.mutations[0] = pb.Mutation{Kind: pb.Mutation_KIND_INCREMENT, Key: key, Delta: 1, Max: &counterLimit}
 	storage.txn.Mutations = storage.mutations[:1:1]
