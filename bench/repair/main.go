@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log"
 	"strings"
+	"time"
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/bench"
@@ -29,11 +30,17 @@ var (
 	valueBytes    = flag.Int("value-bytes", 256, "size of each value")
 	writeRate     = flag.Int("rate", 10_000, "conditional writes per second during the move under load")
 	writerCount   = flag.Int("writers", 4000, "concurrent writers during the move of the busy child")
+	idleCount     = flag.Int("idle-moves", 1, "idle moves, each after a plain copy")
+	isIdleOnly    = flag.Bool("idle-only", false, "stop after the idle moves")
 	coresPerNode  = flag.Int("cores", 4, "cores of each node; 0 pins none")
 	nodeArguments = flag.String("node-arguments", "", "added to each `node start`")
 )
 
-const shardID = 2
+const (
+	shardID = 2
+	// idleFlushDelay after its last write, a store has begun to flush its memory tables.
+	idleFlushDelay = 12 * time.Second
+)
 
 func main() {
 	flag.Parse()
@@ -61,28 +68,40 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer store.Close()
+	if err := errors.Join(c.addSpareNode(ctx), loadRows(ctx, store)); err != nil {
+		return err
+	}
+	time.Sleep(idleFlushDelay)
+	from, to := 2, 3
+	for range *idleCount {
+		waitUntilIdle()
+		if err := errors.Join(c.measurePlainCopy(), c.measureIdleMove(ctx, "idle", shardID, from, to)); err != nil {
+			return err
+		}
+		from, to = to, from
+	}
+	if *isIdleOnly {
+		return c.verifyShard(ctx, shardID)
+	}
 	var childID uint64
 	for _, step := range []func() error{
-		func() error { return errors.Join(c.addSpareNode(ctx), loadRows(ctx, store)) },
-		func() error { waitUntilIdle(); return nil }, // An idle store flushes after a few seconds.
-		c.measurePlainCopy,
-		func() error { return c.measureIdleMove(ctx, "idle", shardID, 2, 3) },
 		func() error {
-			return measureLatency(ctx, store, func() error { return c.moveReplica(ctx, shardID, 3, 2) })
+			return measureLatency(ctx, store, func() error { return c.moveReplica(ctx, shardID, from, to) })
 		},
 		func() (err error) { childID, err = c.splitBefore(ctx, shardID, getRowCount()/2); return err },
-		func() error { return c.measureIdleMove(ctx, "child", childID, 2, 3) },
+		func() error { return c.measureIdleMove(ctx, "child", childID, to, from) },
 		func() error {
 			rowCount := getRowCount() / 4
 			return measureSaturatedMove(ctx, store, rowCount,
 				func() (err error) { childID, err = c.splitBefore(ctx, childID, rowCount); return err },
-				func() error { return c.measureMove(ctx, "busy child", childID, 3, 2) })
+				func() error { return c.measureMove(ctx, "busy child", childID, from, to) })
 		},
 	} {
+		waitUntilIdle()
 		if err := step(); err != nil {
 			return err
 		}
-		waitUntilIdle()
 	}
+	waitUntilIdle()
 	return c.verifyShard(ctx, childID)
 }

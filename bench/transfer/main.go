@@ -3,6 +3,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"log"
@@ -29,6 +30,7 @@ var (
 	coreLists    = flag.String("cores", "", "for taskset: the cores of each node and of the command, such as 0-3/4-7/8-11/12-15")
 	memoryLimit  = flag.String("memory-limit", "16GiB", "memory of each node")
 	measuresCopy = flag.Bool("backup", false, "also time a backup, and its restore into another cluster")
+	backupURL    = flag.String("s3", "", "s3://BUCKET/PREFIX under which each backup is written and left, in place of -directory")
 )
 
 func main() {
@@ -73,6 +75,9 @@ type step [][]string
 func measureBinary(binary, workDirectory string, imports step, data dataset) error {
 	backupPath := filepath.Join(workDirectory, "backup")
 	defer os.RemoveAll(backupPath)
+	if *backupURL != "" {
+		backupPath = *backupURL + "/" + rand.Text()
+	}
 	if !*measuresCopy {
 		return measureSteps(binary, workDirectory, data, imports)
 	}
