@@ -95,6 +95,7 @@ func NewEngine(options Options) *Engine {
 	if options.Deterministic {
 		coreCount = 1
 	}
+	memory := &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes}
 	return &Engine{
 		Pins:    &Pins{runtime: options.Runtime, maxRetainedBytes: options.MemoryBytes / 2, byID: map[uint64]pin{}},
 		options: options,
@@ -110,11 +111,13 @@ func NewEngine(options Options) *Engine {
 			Deterministic:    options.Deterministic,
 		},
 		rowCache:     rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
-		memory:       &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
-		smallFlushes: flushLimiter{runtime: options.Runtime, freeCount: getSmallFlushLimit(coreCount, options.MemoryBytes)},
-		largeFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/4, 1)},
-		cuts:         cutLimiter{runtime: options.Runtime},
-		scanYielder:  options.Runtime.NewYielder(),
+		memory:       memory,
+		smallFlushes: flushLimiter{runtime: options.Runtime, getLimit: func() int { return getSmallFlushLimit(coreCount, options.MemoryBytes) }},
+		largeFlushes: flushLimiter{runtime: options.Runtime, getLimit: func() int {
+			return getLargeFlushLimit(coreCount, memory.IsShort(), options.IsDiskContended != nil && options.IsDiskContended())
+		}},
+		cuts:        cutLimiter{runtime: options.Runtime},
+		scanYielder: options.Runtime.NewYielder(),
 	}
 }
 

@@ -49,6 +49,11 @@ func (b *Buffer[_]) AllowsEarlySeal(overheadBytes int64) bool {
 	return b.activeBytes > max(overheadBytes, int64(minTableShare*float64(b.budget.TableBytes))) && len(b.sealed) < MaxSealedCount/2
 }
 
+// IsShort reports whether the buffers take more than their active tables may, so that flushes are behind. It is safe for concurrent use.
+func (b *Budget) IsShort() bool {
+	return float64(b.GetUsedBytes()) > maxActiveShare*float64(b.MemoryBytes)
+}
+
 func (b *Budget) isExhausted() bool { return b.GetUsedBytes() >= b.MemoryBytes }
 
 // getShare returns the share of MemoryBytes that nodeBytes are, or zero if ownBytes are below their mean.
