@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"hash/crc32"
 	"sync"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -70,7 +69,7 @@ func (b *chunkBatch) readChunks(stream Stream) error {
 		}
 		for offset := 0; offset < max(size, 1); offset += chunkBytes {
 			data := buffer[offset:min(offset+chunkBytes, size)]
-			b.chunks = append(b.chunks, &peerpb.SnapshotChunk{Index: b.getEndIndex(), Data: data, Checksum: crc32.Checksum(data, checksumTable)})
+			b.chunks = append(b.chunks, &peerpb.SnapshotChunk{Index: b.getEndIndex(), Data: data})
 		}
 		buffer = buffer[alignSize(size):]
 	}

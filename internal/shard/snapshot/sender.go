@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"hash/crc32"
 	"time"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -140,8 +141,12 @@ func (s *sender) sendChunk(index uint64) (byteCount int) {
 		position++
 	}
 	batch := s.batches[position]
-	batch.isRepeated = batch.isRepeated || index < s.sentCount
 	chunk := batch.chunks[index-batch.firstIndex]
+	if index < s.sentCount {
+		batch.isRepeated = true
+	} else { // Here, the checksum overlaps the next read from the disk.
+		chunk.Checksum = crc32.Checksum(chunk.Data, checksumTable)
+	}
 	s.send(&peerpb.SnapshotMessage{Chunk: chunk})
 	return len(chunk.Data)
 }

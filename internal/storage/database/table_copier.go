@@ -13,6 +13,9 @@ import (
 	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
+// The metadata of a table is prefetched prefetchDistance tables before its copy, which would otherwise wait for the disk.
+const prefetchDistance = 8
+
 // TableCopier copies the tables that a DB had at one instant, one at a time,
 // as the files of another database. It decodes no row, and writes nothing to disk.
 // Of a table that a link cut shares, it copies only the blocks within the store's range.
@@ -84,16 +87,22 @@ func (c *TableCopier) GetRemainingCount() int { return len(c.remaining) }
 func (c *TableCopier) CopyNext() (name string, content *TableContent, err error) {
 	d, table := c.db, c.remaining[0]
 	c.remaining = c.remaining[1:]
-	path := d.FS.PathJoin(d.directory, table.BackingSSTNum.String()+".sst")
+	if len(c.remaining) >= prefetchDistance {
+		tablefile.PrefetchMetadata(d.FS, c.getPath(c.remaining[prefetchDistance-1]))
+	}
 	span := keys.Span{Start: table.Smallest.UserKey, End: table.Largest.UserKey}
 	if !table.Largest.IsExclusiveSentinel() {
 		span.End = keys.Successor(span.End)
 	}
-	content = &TableContent{db: d, path: path, span: span, table: table}
+	content = &TableContent{db: d, path: c.getPath(table), span: span, table: table}
 	if content.Copy, err = content.prepareCopy(); err != nil || content.Copy == nil {
 		return "", nil, content.diagnoseError(err)
 	}
 	return c.manifest.addTable(table, uint64(content.Len())), content, nil
+}
+
+func (c *TableCopier) getPath(table leveledTable) string {
+	return c.db.FS.PathJoin(c.db.directory, table.BackingSSTNum.String()+".sst")
 }
 
 // TableContent is a tablefile.Copy whose read errors start a diagnosis of its store.

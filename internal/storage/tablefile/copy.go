@@ -45,6 +45,22 @@ type Copy struct {
 	partialBlock []byte
 }
 
+// A table's metadata is usually within its last 1/usualMetadataDivisor.
+const usualMetadataDivisor = 40
+
+// PrefetchMetadata starts the reads that PrepareCopy needs. It is a hint, so it leaves any error to PrepareCopy.
+func PrefetchMetadata(fs vfs.FS, path string) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close() // it was only read
+	if info, err := file.Stat(); err == nil {
+		byteCount := info.Size() / usualMetadataDivisor
+		_ = file.Prefetch(info.Size()-byteCount, byteCount)
+	}
+}
+
 // PrepareCopy verifies the metadata of the table at path, whose rows in span are needed.
 // With isPartial, the copy has only the blocks that overlap span, and is nil if none does.
 // Its first and last blocks may also hold other rows.
@@ -69,7 +85,6 @@ func (f *Factory) PrepareCopy(fs vfs.FS, path string, span keys.Span, isPartial 
 }
 
 func (f *Factory) planCopy(c *Copy, source *suffixCache, isPartial bool) error {
-	const usualMetadataDivisor = 40
 	if err := source.extendTo(source.start - source.start/usualMetadataDivisor); err != nil {
 		return err
 	}
