@@ -85,7 +85,7 @@ Each row is one run on a busy machine, with 1 to 1.5 GiB, on five or six shared 
 
 The last four were not measured apart. Flushed tables have about 4 MiB, so their syncs were serial waits, and the probe with `RWF_NOWAIT` fetched each whole table before the direct read fetched it again.
 
-**A comparison on another machine did not confirm the gain.** [Performance](../docs/performance.md#rebuilding-a-replica) has its three runs of this build, which also has other changes. The earlier build ran once:
+**A comparison on another machine did not confirm the gain.** This build, which also has other changes, ran three times, and the earlier one once:
 
 | | Earlier | This build |
 |---|---|---|
@@ -105,6 +105,41 @@ With 1 GiB of 64-byte values, one run on oversubscribed cores moved 465 MiB/s fo
 What is left is flat. Of the 3.0 core-seconds, sockets take 16%, the page cache's writes 14%, checksums 19%, wake-ups 12%, populating the heap 9%, reads 6% and two copies 5%.
 A CRC with AVX-512 was not tried, because klauspost/crc32 disables its own as no faster. Direct writes would turn the receiver's two readings into disk reads.
 
+## One cluster at a time
+
+Timers in an idle move of 1 GiB showed that the sender's serial steps filled 96 to 99% of the transfer, and the receiver's writes a third. A third of those steps was the metadata of each table: small, cold reads, one after another.
+Metadata is now prefetched eight tables ahead, and a chunk's checksum is computed when it is sent, beside the next read. The two were not measured apart. `RunParallel` was no option, because it starts its next call only after 10 ms.
+
+Each build below made its moves in one cluster, each after a plain copy. The builds followed each other, and the disk's speed changed between them, so only the CPU compares well.
+
+| 2 GiB, four cores a node, a quiet machine | 46aac38 | 1c74d26 | With both changes | The same, 1.3 GiB of 64-byte values |
+|---|---|---|---|---|
+| Plain copy, MiB/s | 204, 1,058, 1,012 | 305, 444, 403 | 283, 610, 620 | 479, 397, 447 |
+| Move, MiB/s | 708, 658, 807 | 594, 554, 674 | 666, 446, 705 | 435, 470, 449 |
+| Core-seconds a GiB | 4.2, 4.1, 3.5 | 3.7, 3.3, 3.4 | 3.7, 3.6, 3.3 | 4.5, 4.4, 4.6 |
+
+| 1 GiB, six cores for all, a shared disk | eb181ec | With both changes |
+|---|---|---|
+| Plain copy, MiB/s | 413, 490, 540, 301 | 458, 496, 506, 501 |
+| Move, MiB/s | 528, 461, 400, 551 | 667, 587, 548, 501 |
+
+So the CPU has not regressed since 46aac38. The changes gain about a fifth in the second table, and nothing that the first can show. Where a plain copy takes 400 to 600 MiB/s, a move keeps up with it.
+No build has reached 80% of a plain copy of 1,000 MiB/s in the same run: the sender has one read at the disk at a time, and changing the members takes 0.3 s or more.
+
+**The CPU's limit.** A move of 1.03 GiB between nodes of one core took 3.3 core-seconds, where the plain copy before it took 2.1, and undisturbed ones take 0.55:
+
+| Core-seconds | Sender | Receiver |
+|---|---|---|
+| Sockets | 0.38 | 0.22 |
+| Reading and writing the files | 0.24 | 0.54 |
+| Reading them twice more, for the checks | | 0.19 |
+| CRC-32C, three and four times, at 10 GB/s on cold memory | 0.35 | 0.39 |
+| Copies into and out of frames | 0.13 | 0.08 |
+| Wake-ups, metadata, the sampling of garbage and the rest | 0.40 | 0.35 |
+
+Sockets and files alone take 1.4, and one checksum at each end 0.2 more. A move without copies, rereading or the checksums of frames and chunks would take about 2.3. Reaching 2 needs `sendfile`,
+which sends blocks that the sender has not verified, and does not work with TLS.
+
 ## A split cancels a repair
 
 The learner is removed just before the begin entry, as for any other move. Degraded shards are repaired in the order of their load, and a current follower is the source if it sends fewer snapshots than the leader. A split by size still waits, because it is not urgent.
@@ -115,7 +150,7 @@ A voter that returns races its replacement, and cancels it on becoming current. 
 
 ## What remains
 
-- **80% of a plain copy and 2 core-seconds a GiB are not reached.** Next: repeat the comparison with one cluster at a time; then a frame that borrows the chunk's memory and checksum, and one reading on the receiver.
+- **2 core-seconds a GiB are not reached, nor 80% of a plain copy of 1,000 MiB/s.** Next: two reads in flight, a frame that borrows the chunk's memory and checksum, and one reading on the receiver.
 - Not measured: a shard larger than the page cache, where the rereading costs a second pass over the disk; separate disks; a real link; the relief of an on-sale with and without copies.
 - A new system leader has lost the reasons of running moves, so it lets those repairs finish although their node has returned.
 - `sstable.CopySpan` copies the whole of a table that has value blocks or range tombstones. Range deletes would make that common.

@@ -103,6 +103,39 @@ One more run, of 5be4dd3 under `perf` with 2 GiB of 256-byte values, imported at
 so they used only 6.7 and 7.8 of their 12 cores. Of all samples, which include the proxy, the backup and the final checks, flushes had 11.7%, applying 7.5%, compactions 3.5%, the log 3.4%,
 fetches 3.0% and evaluation 2.7%. So loads still compact; which of the two does, and why, was not traced.
 
+### What left cores idle
+
+A timeline of that run's CPU, at eb181ec, showed three things. Validation took 1.5 of the import's 8 s, with idle nodes. The nodes then used 9.3 of 12 cores, and a restore fell from 10.3 to 8
+once the memory tables were full. A node with fewer than eight cores ran **one large flush at a time**, and flushes took 22 to 28% of all CPU, so that one was always busy.
+Now up to half of the cores flush while the memory tables exceed half of their share, unless the disk is contended. A load of 64-byte values then used 10.3 to 11.3 cores until its first ranges ended.
+
+That change alone, in turn on a quiet machine, with 4 GiB of 256-byte values in four files. A time limit ended the series, and its first run touched the machine's memory for the first time:
+
+| | One flush | Two |
+|---|---|---|
+| Import, MiB/s | 183, 309 | 327, 359 |
+| Restore, MiB/s | 290, 284 | 336 |
+| Other writes' p99 during the import; the restore, ms | 2,149, 758; 831, 1,602 | 235, 166; 548 |
+| The backup that follows the import, MiB/s | 654, 1,163 | 1,544, 1,669 |
+
+**Wrong guess: that loads compact by a defect.** Compactions took under 5% during a restore. The likely cause is the benchmark's other client, whose deletions in every section overlap the loaded ranges.
+
+**The limit is now the nodes' CPU.** They take 25 to 29 core-seconds for a GiB of 256-byte values, and 43 to 50 with 64, where the target allows 20. Twelve cores could so reach 430 to 500 and 245 to 290 MiB/s,
+and reach 70 to 75% of that. The rest is validation, which must end before the first write, and the last ranges.
+
+| Share of the nodes' CPU in an import | 256 bytes | 64 bytes |
+|---|---|---|
+| The kernel's allocation of fresh pages, for the heap and tmpfs. It is also part of the rows below | 35% | 17% |
+| Flushes | 21% | 27% |
+| Applying: decoding, memory tables and the version cache | 15% | 21% |
+| Fetches and evaluation, on the leader only | 10% | 20% |
+| The log | 11% | under 4% |
+
+This virtual machine returns free pages to its host, so each fresh page is a fault there. Without that cost, 256-byte values would take about 18 core-seconds a GiB, and 64-byte values still 42.
+
+Ingestion was again not built. A leader that built each table once, and sent it through the log, would save applying, two of the three flushes and most of the fetches: by the table above, 35% and 50%.
+That would allow about 700 and 530 MiB/s with all cores busy, and 500 and 400 at the present utilization, so it would not reach 600 either. It needs a second kind of entry in splits, captures, watches and the archive.
+
 ## Restore
 
 Restore proved by version counters that a record was unwritten, which allowed one request for each shard. Verification now divides each piece into sections of 8 to 64 MiB, with a checksum for each block, and each section has a mark.
@@ -118,10 +151,10 @@ A restore keeps sixteen loads in flight for each leader, because its cluster is 
 
 ## What remains
 
-- **The target of 200 MiB/s for each node** is met with 256 bytes only if a node's rate is what it stores, which with three nodes is the whole input. With 64 bytes it is just missed.
-  Counted as input divided by nodes, the rates are about 90 and 60, for restore too. Growth beyond three nodes has not been measured.
+- **The target of 200 MiB/s for each node** is met only if a node's rate is what it stores, which with three nodes is the whole input, and with 64 bytes only in half of the runs.
+  Counted as input divided by nodes, the rates are about 115 and 65, for restore too.
 - With 64 bytes the nodes spend 3 us a record together. A profile showed the ordinary write path, with no single peak: memory tables, the overlay, fetches, and touching a growing heap. Loads could skip the overlay and the version cache, or arrive as files.
 - Validation and loading do not overlap, and one goroutine reads the input. A large cluster needs several commands, each with its own file. That is untested at scale.
-- Not measured: inputs above 3 GiB, merges of spool files, which run only in a unit test, and gzip.
+- Not measured: inputs above 4 GiB, merges of spool files, which run only in a unit test, and gzip.
 - An import still needs every shard, for its epoch.
 - `restore --resume` compares all that was restored through the command alone.
