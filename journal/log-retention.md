@@ -42,6 +42,8 @@ so one run wrote the same bytes in less time, with a build whose holds assumed s
 
 No write failed. That run has a seventh of the writes of 30 minutes, so it does not test the limit of the index's memory.
 
+With 256-byte values, one run of three nodes of 4 GiB on six cores and tmpfs had 200 s of downtime at 32,000 writes/s. The node was current after 5.1 s, without a snapshot, and p99 rose from 13 to 79 ms meanwhile.
+
 ## A start without the retained segments
 
 A start replayed the whole log. A node that held 1.8 GiB served again after 5.6 s, so 18 GB would have taken 40 s or more, in which a shard that also lacks the absent member has no majority.

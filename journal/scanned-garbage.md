@@ -26,6 +26,8 @@ One node with 1.4 GiB, on a shared machine. The prefix was scanned for 0.5 s eve
 | 1.2 million expiries | 0.1, 0.1 | 226, 261 | 429, 374 | 455, 370 | 0.1, 0.2 |
 | 1 million deletions | 0.1, 0.2 | 530, 345 | 206, 281 | 288, 0.2 | 0.1, 0.2 |
 
+At eb181ec, with values of 64 and of 256 bytes, scans were clean again at the reading 30 s after 1.1 million expiries, and 20 s after a million deletions.
+
 The `seat-maps` mix at 30,000 writes/s took 85.2 us of CPU for a write, against 86.1 at the commit before (one run each, with three nodes on 4 shared cores).
 ## Wrong guesses
 
