@@ -21,6 +21,8 @@ type connection struct {
 	responses     responseMeter
 	// isProcessLate is that of the last nodeselect.PathSample.
 	isProcessLate bool
+	// deadlineReadTime is when the socket was last read for a call at its deadline.
+	deadlineReadTime time.Duration
 
 	transfer transferMeter
 	sender   sender

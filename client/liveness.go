@@ -70,6 +70,13 @@ func (k *connectionCheck) sampleSocket(attemptTimeout, now time.Duration) {
 	k.sample.IsTransferring, k.unacknowledgedBytes = progressTime != 0 && now-progressTime < getMaxTransferGap(attemptTimeout), unacknowledgedBytes
 }
 
+// readReceivedBytes does the work of a shared event loop that is late.
+func (c *connection) readReceivedBytes() {
+	if socket := c.sender.socket.Socket; socket.HasUnreadBytes() {
+		socket.TryTurn()
+	}
+}
+
 func (d *dispatcher) applyCheck(check connectionCheck, now time.Duration) {
 	check.isProcessLate = check.sample.IsProcessLate
 	action := d.selector.CheckPath(check.node, check.sample, now)

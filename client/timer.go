@@ -63,7 +63,14 @@ func (d *dispatcher) runDueSteps(dueTime time.Duration) (isDone bool) {
 		if stepCount == maxStepsPerLock {
 			return false
 		}
-		d.advanceCall(d.schedule.getFirstCall(), now)
+		next := d.schedule.getFirstCall()
+		if open := next.connection; open != nil && now >= next.deadline && open.deadlineReadTime < next.deadline {
+			// A process that is short of CPU runs its timers before its readers, so the response may be in the socket.
+			open.deadlineReadTime = now
+			d.effects.addTask(open.readReceivedBytes)
+			return false
+		}
+		d.advanceCall(next, now)
 	}
 	if d.selector.GetNextDialTime() <= now {
 		d.startDials(now)
