@@ -84,8 +84,7 @@ func TestWritesLeaveOnlyANodeThatAnswersNoPing(t *testing.T) {
 			f.advanceClock(4 * time.Second)
 			require.Zero(t, f.countRepeats())
 			require.EqualValues(t, 3, f.Stats().DialCount)
-			// A busy client pings every 125 ms, to leave a slow link before its backlog is too large to repeat. Others ping twice a second.
-			require.InDelta(t, 35, f.cluster.nodes[0].pingCount.Load(), 7, "at most eight a second")
+			require.InDelta(t, 10, f.cluster.nodes[0].pingCount.Load(), 1, "two a second")
 			require.Zero(t, f.cluster.nodes[1].pingCount.Load()+f.cluster.nodes[2].pingCount.Load())
 		})
 	}

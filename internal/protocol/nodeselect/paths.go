@@ -127,6 +127,10 @@ func (s *Selector) countSent(node *Node, now time.Duration) {
 func (s *Selector) countAnswered(node *Node, isPong bool, now time.Duration) {
 	path := &node.path
 	if isPong && path.pingTime != 0 {
+		// A busy client must leave a link that is filling before its backlog is too large to repeat. Such clients are few.
+		if s.isBusy() && now-path.pingTime >= s.GetPingDelay()/4 {
+			path.nextPingTime = path.pingTime + s.GetPingDelay()
+		}
 		path.pongTime, path.roundTrip, path.pingTime, path.isOvertaken = now, now-path.pingTime, 0, false
 	}
 	if path.answeredCount == path.sentCount {
@@ -224,9 +228,6 @@ func (s *Selector) getCloseTimeout(node *Node, now time.Duration) time.Duration 
 
 func (s *Selector) beginPing(node *Node, now time.Duration) *Node {
 	node.path.pingTime, node.path.lastCheckTime, node.path.nextPingTime = now, now, now+s.options.AttemptTimeout/2
-	if s.isBusy() { // Such clients are few.
-		node.path.nextPingTime = now + s.GetPingDelay()
-	}
 	s.countSent(node, now)
 	return node
 }
