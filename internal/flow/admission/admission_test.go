@@ -37,7 +37,7 @@ func TestQueueReturnsEachItemOnceAndServesNoneLate(t *testing.T) {
 				pushCount++
 				deadline := NewDeadline(now, rapid.Uint32Range(0, 5000).Draw(t, "remainingMs"))
 				item := testItem{deadline, pushCount, rapid.IntRange(0, 30<<10).Draw(t, "size")}
-				if queue.Update(now); queue.Push(item) == nil {
+				if queue.Update(); queue.Push(item) == nil {
 					model = append(model, item)
 				}
 				require.NotEmpty(t, model, "an empty queue must admit")

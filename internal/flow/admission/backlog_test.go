@@ -78,7 +78,7 @@ func TestOverloadKeepsGoodputAndShortDelayAndEndsAtOnce(t *testing.T) {
 			require.Zero(t, overload.failureCounts[ExpiredFailure])
 			require.Less(t, overload.maxWait, maxWait)
 
-			m.run(maxWait+50*time.Millisecond, 5, 10) // A request is refused maxWait after its arrival.
+			m.run(50*time.Millisecond, 5, 10)
 			require.Empty(t, m.run(time.Second, 5, 10).failureCounts)
 			require.Zero(t, m.run(time.Second, 5, 10).maxWait)
 		}

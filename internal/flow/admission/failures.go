@@ -14,10 +14,6 @@ var (
 		Reason: pb.Failure_REASON_OVERLOADED, Message: "the node's memory for waiting requests is full",
 		RetryDelayMs: 4 * RetryDelayMs, Transient: true,
 	}
-	BusyFailure = &pb.Failure{
-		Reason: pb.Failure_REASON_OVERLOADED, Message: "the queue of the shard's leader is too long",
-		RetryDelayMs: RetryDelayMs, Transient: true,
-	}
 	ExpiredFailure = &pb.Failure{
 		Reason: pb.Failure_REASON_OVERLOADED, Message: "request waited too long to be served in time",
 		RetryDelayMs: RetryDelayMs, Transient: true,

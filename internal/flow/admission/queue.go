@@ -15,10 +15,6 @@ const RequestOverheadBytes = 640
 // maxIdleCapacity bounds the array that an empty Queue keeps.
 const maxIdleCapacity = 8192
 
-// A queue of longQueueCount requests that has not kept up for maxOverloadWait takes no more
-// forwards. Only senders that have had no reply, or know no credits, can make it that long.
-const longQueueCount = 8192
-
 // Item is a request that waits in a Queue.
 type Item interface {
 	GetDeadline() Deadline
@@ -37,8 +33,8 @@ type Queue[T Item] struct {
 	nextExpiry time.Duration
 
 	// As of the last Update.
-	account        *budget.Account
-	isFull, isLong bool
+	account *budget.Account
+	isFull  bool
 }
 
 type entry[T Item] struct {
@@ -62,10 +58,9 @@ func (q *Queue[T]) GetDelay(now time.Duration) time.Duration {
 }
 
 // Update charges the queue's memory, and decides whether the following Push calls find room.
-func (q *Queue[T]) Update(now time.Duration) {
+func (q *Queue[T]) Update() {
 	q.account.Set(q.byteCount)
 	q.isFull = !q.account.HasRoom(0)
-	q.isLong = len(q.entries) > longQueueCount && q.GetDelay(now) > maxOverloadWait
 }
 
 // Push appends item, or returns why it is refused.
@@ -74,9 +69,6 @@ func (q *Queue[T]) Push(item T) *pb.Failure { return q.push(item, item.GetDeadli
 func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 	if q.isFull {
 		return FullFailure
-	}
-	if q.isLong && deadline.IsForwarded {
-		return BusyFailure
 	}
 	q.reserveEntries(1)
 	q.entries = append(q.entries, q.addEntry(item, deadline, size))

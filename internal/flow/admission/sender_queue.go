@@ -9,6 +9,13 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
+// In an overload, a queue keeps at most what its busiest recent sendPeriod sent, or minKeptCount.
+// Any more would be refused only after maxOverloadWait, by when the overload may have ended.
+const (
+	sendPeriod   = maxOverloadWait * 3 / 4
+	minKeptCount = 512
+)
+
 // SenderQueue holds requests that wait for credit, in order of their arrival in the node. Outside an
 // overload, a request waits for up to half of its timeout, which leaves the other half to its
 // leader. A SenderQueue is not safe for concurrent use.
@@ -16,6 +23,9 @@ type SenderQueue[T Item] struct {
 	items   []T
 	account *budget.Account
 	backlog Backlog
+	// sentCount requests have been sent since periodStart. peakSentCount is its decaying maximum.
+	sentCount, peakSentCount int
+	periodStart              time.Duration
 }
 
 // Refusal is a request that has left a SenderQueue unsent.
@@ -60,11 +70,18 @@ func (q *SenderQueue[T]) PopWhile(predicate func(T) bool, now time.Duration) (it
 	if len(q.items) > 0 {
 		q.backlog.RecordDelay(now-q.items[0].GetDeadline().Arrival, now)
 	}
-	for _, item := range q.items {
+	if now-q.periodStart >= sendPeriod {
+		q.periodStart, q.sentCount, q.peakSentCount = now, 0, q.peakSentCount/8*7
+	}
+	for index, item := range q.items {
 		if failure := q.checkWait(item.GetDeadline(), now); failure != nil {
 			refusals = append(refusals, Refusal[T]{item, failure})
 		} else if predicate(item) {
-			items = append(items, item)
+			items, q.sentCount = append(items, item), q.sentCount+1
+			q.peakSentCount = max(q.peakSentCount, q.sentCount)
+		} else if len(q.items)-index > max(q.peakSentCount, minKeptCount) && cmp.Or(item.GetDeadline().Timeout, unstatedTimeout) <= q.GetRefusedTimeout(now) {
+			refusals = append(refusals, Refusal[T]{item, OverloadedFailure})
+			q.RecordRefusal(now)
 		} else {
 			break
 		}

@@ -92,15 +92,3 @@ func TestSenderQueueReleasesItsMemory(t *testing.T) {
 	m.queue.RemoveLate(m.now + time.Minute)
 	require.Zero(t, m.queue.Len()+m.queue.account.GetUsedBytes())
 }
-
-func TestLongQueueOfLeaderRefusesForwardsRetryably(t *testing.T) {
-	queue := NewQueue[unsentRequest](budget.NewPool(1 << 30))
-	forwarded := unsentRequest{Deadline{Timeout: 10 * time.Second, IsForwarded: true}}
-	for range 2 * longQueueCount {
-		queue.Update(0)
-		require.Nil(t, queue.Push(forwarded))
-	}
-	queue.Update(2 * maxOverloadWait)
-	require.Equal(t, BusyFailure, queue.Push(forwarded))
-	require.Nil(t, queue.Push(unsentRequest{Deadline{Timeout: 10 * time.Second}}))
-}

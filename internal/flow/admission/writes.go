@@ -28,6 +28,16 @@ type EncodedWrite struct {
 	RemainingMs uint32
 	// IsLate says that the write has waited to be read.
 	IsLate bool
+	// Transit has been deducted from RemainingMs.
+	Transit time.Duration
+}
+
+// staleTransitDivisor divides the remaining time into the longest transit of a write that is served in an overload.
+const staleTransitDivisor = 4
+
+// IsStale reports whether the write's way to the node was so slow that its response might not return in time.
+func (w EncodedWrite) IsStale() bool {
+	return w.IsLate || w.Transit > w.GetTimeout()/staleTransitDivisor
 }
 
 // GetClass returns the write's class.
@@ -55,7 +65,7 @@ func (w *WriteQueue[T]) GetDelay(now time.Duration) time.Duration {
 func (w *WriteQueue[T]) Update(executingCount int, age, now time.Duration) {
 	w.minTimeout = w.Execution.Update(executingCount, age, now)
 	for _, queue := range w.queues {
-		queue.Update(now)
+		queue.Update()
 	}
 }
 

@@ -188,7 +188,7 @@ func (d *batchDecoder) shedRequest(element rpc.Field, transit, now time.Duration
 	}
 	var id uint64
 	var txn, mutation, writeID []byte
-	write := admission.EncodedWrite{Size: len(element.Content), IsLate: d.isLate}
+	write := admission.EncodedWrite{Size: len(element.Content), IsLate: d.isLate, Transit: transit}
 	for f := range rpc.ListFields(element.Content) {
 		switch {
 		case f.Number == rpc.RequestIDField && f.Content == nil:

@@ -186,6 +186,8 @@ func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
 	f.RunFor(20 * time.Millisecond)
 	f.Tick()
 	require.Nil(t, f.ShedWrite(write), "the empty queue could not fill the window")
-	write.IsLate = true
+	write.Transit = 30 * time.Millisecond
+	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
+	write.Transit, write.IsLate = 0, true
 	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
 }

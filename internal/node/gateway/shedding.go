@@ -41,7 +41,7 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 	}
 	for _, overload := range *g.forwarder.overloads.Load() {
 		if overload.shard == ids.ShardID(shard.GetId()) && overload.class == write.GetClass() && write.GetTimeout() <= overload.maxTimeout &&
-			(write.IsLate || overload.hasFullQueue.Load()) && !g.hasUnavailableLeader(overload.shard) {
+			(write.IsStale() || overload.hasFullQueue.Load()) && !g.hasUnavailableLeader(overload.shard) {
 			overload.shedCount.Add(1)
 			return admission.OverloadedFailure
 		}

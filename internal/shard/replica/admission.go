@@ -41,9 +41,9 @@ func (l *leader) createQueues() {
 func (l *leader) updateAdmission() {
 	executingCount, arrival := l.writes.GetExecuting(l.now)
 	l.writes.queue.Update(executingCount, l.now-arrival, l.now)
-	l.clockGate.waiting.Update(l.now)
-	l.clockGate.disputed.Update(l.now)
-	l.reads.Waiting.Update(l.now)
+	l.clockGate.waiting.Update()
+	l.clockGate.disputed.Update()
+	l.reads.Waiting.Update()
 }
 
 func (l *leader) countRejections(count int) {

@@ -46,7 +46,7 @@ func (r *Replica) SubmitToFollower(calls []Call) {
 			reroute(calls)
 			return
 		}
-		f.Waiting.Update(r.shared.Runtime.Elapsed())
+		f.Waiting.Update()
 		for _, call := range calls {
 			if f.Waiting.Push(call) != nil {
 				call.Reroute()
@@ -88,7 +88,7 @@ func (f *followerReads) advanceRounds() {
 		f.rerouteAll()
 		return
 	}
-	f.updateQueues(now)
+	f.updateQueues()
 	for round := f.PopApplied(r.applied.Entry.Index); round != nil; round = f.PopApplied(r.applied.Entry.Index) {
 		for _, call := range round.Calls {
 			if f.classes[getReadClass(call)].queue.GetDelay(now)-(now-round.Start) > maxFollowerQueueDelay || f.pushConfirmed(call) != nil {
@@ -102,7 +102,7 @@ func (f *followerReads) advanceRounds() {
 		reroute(f.StartRound(id, 0, now))
 		r.group.send(r.group.leaderID, &peerpb.ReplicaMessage{ReadIndexQuery: &peerpb.ReadIndexQuery{Id: id}})
 	}
-	if f.Waiting.Update(now); !f.IsEmpty() && !f.isTimerSet {
+	if f.Waiting.Update(); !f.IsEmpty() && !f.isTimerSet {
 		f.isTimerSet = true
 		r.shared.Runtime.After(TickInterval, func() { r.post(func() { f.isTimerSet = false }) })
 	}

@@ -116,9 +116,9 @@ func newReadExecutor(r *Replica, mayPin bool, onJobDone func(*readJob)) readExec
 	return e
 }
 
-func (e *readExecutor) updateQueues(now time.Duration) {
+func (e *readExecutor) updateQueues() {
 	for class := range e.classes {
-		e.classes[class].queue.Update(now)
+		e.classes[class].queue.Update()
 	}
 }
 

@@ -43,7 +43,7 @@ func (p *readPipeline) advanceRounds() {
 	if !l.writes.IsStarted() {
 		return
 	}
-	p.updateQueues(l.now)
+	p.updateQueues()
 	for round := p.PopApplied(applied.Entry.Index); round != nil; round = p.PopApplied(applied.Entry.Index) {
 		l.replica.flowSignals.readRoundDuration.addSample(l.now - round.Start)
 		for _, call := range round.Calls {
