@@ -57,12 +57,9 @@ func (r *reachabilityCheck) measureSilence(node ids.NodeID) time.Duration {
 	return time.Duration(probes.unansweredCount-1)*probeInterval - 2*probes.roundTrip.Truncate(probeInterval/4)
 }
 
-// hasOtherGateway reports whether the call comes from a client that keeps routes.
-func (c *call) hasOtherGateway() bool { return c.Generation != 0 && c.forwarder == 0 }
-
 // isUnreachable reports whether c should return to its client, because its leader or every member of its shard is silent.
 func (r *reachabilityCheck) isUnreachable(c *call, route *pb.Route) bool {
-	if !c.hasOtherGateway() || r.now-c.arrival < probeInterval {
+	if c.Generation == 0 || c.forwarder != 0 || r.now-c.arrival < probeInterval {
 		return false
 	}
 	const noOtherMember = time.Duration(math.MaxInt64)
@@ -101,21 +98,17 @@ func (f *forwarder) isUnreachable(c *call, route *pb.Route) (isUnreachable bool)
 // failUnreachableCalls ends the forwarded calls that should return to their clients.
 func (f *forwarder) failUnreachableCalls() {
 	var failed []*call
-	isSlow := f.gateway.IsSlow != nil && f.gateway.IsSlow()
 	f.checkReachability(func(r *reachabilityCheck) {
-		// A node that lacks bandwidth gets a trickle of replies, while its later forwards wait in its own socket for seconds.
-		isStranded := func(pending *forward) bool { return isSlow && r.now-pending.time >= leaderSilenceTimeout }
 		var silent []*forward
 		for _, pending := range f.pending {
-			if isStranded(pending) || f.isSilent(pending, r.now+silenceTimeout-probeInterval) {
+			if f.isSilent(pending, r.now+silenceTimeout-probeInterval) {
 				silent = append(silent, pending)
 			}
 		}
 		slices.SortFunc(silent, func(a, b *forward) int { return cmp.Compare(a.id, b.id) })
 		for _, pending := range silent {
 			for index, element := range pending.calls {
-				if c, isPending := element.(*call); isPending && c.isRepeatable() &&
-					(isStranded(pending) && c.hasOtherGateway() || r.isUnreachable(c, c.findRoute())) {
+				if c, isPending := element.(*call); isPending && c.isRepeatable() && r.isUnreachable(c, c.findRoute()) {
 					pending.takeCall(index)
 					failed = append(failed, c)
 				}

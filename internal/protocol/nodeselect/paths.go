@@ -281,11 +281,10 @@ func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken ||
 
 // ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
 // still hold it, so that spends the budget, unless another path is prompt and this one is lossy,
-// or has been silent or held a small backlog for a whole AttemptTimeout. A queue on a shared link does not explain that.
+// or has been silent for a whole AttemptTimeout. A queue on a shared link does not explain that.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
 	isCheap := call.RequestBytes <= MaxCheapRepeatBytes
-	isStranded := now-call.SentAt >= timeout && path.sentCount-path.answeredCount <= maxCheapRepeatCount
-	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && (isStranded || call.Node.isLossy(now))) ||
+	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && call.Node.isLossy(now)) ||
 		(isCheap || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
 }

@@ -91,7 +91,7 @@ func DialFrames(
 		err = ctx.Err()
 	}
 	if err == nil {
-		conn.setPeerSocketOptions(protocol) // Any earlier, it would also end a slow dial.
+		conn.limitRetransmissions(protocol) // Any earlier, it would also end a slow dial.
 		// Go's default intervals suit thousands of idle connections.
 		err = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 	}
@@ -102,12 +102,11 @@ func DialFrames(
 	return conn, nil
 }
 
-// setPeerSocketOptions sets the TCP options of a connection between nodes.
-func (c *Conn) setPeerSocketOptions(protocol Protocol) {
+// limitRetransmissions applies peerUserTimeout to a connection between nodes.
+func (c *Conn) limitRetransmissions(protocol Protocol) {
 	if protocol == ProtocolPeer && c.Socket != nil {
 		if socket, err := c.Socket.SyscallConn(); err == nil {
 			_ = setUserTimeout(socket, peerUserTimeout) // The next read reports a closed socket.
-			_ = setLossBasedCongestionControl(socket)
 		}
 	}
 }
@@ -169,7 +168,7 @@ func AcceptFrames(
 	connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) (Welcome, error),
 ) (*Conn, *peerpb.Hello, error) {
 	conn := newConn(connection, protocol.getReadBufferBytes())
-	conn.setPeerSocketOptions(protocol)
+	conn.limitRetransmissions(protocol)
 	hello := &peerpb.Hello{}
 	conn.Reserve = checkHelloSize
 	if err := conn.Receive(hello); err != nil {
