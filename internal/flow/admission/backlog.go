@@ -19,7 +19,7 @@ const (
 // Backlog decides how long requests wait to be sent, in a gateway or a client.
 //
 // A backlog is an overload for a request once its delay has reached a quarter of that request's
-// timeout, and it has stood for most of that timeout without draining. The request then waits only
+// timeout, and it has stood for that timeout without draining. The request then waits only
 // briefly, so that those which are sent have time left. The oldest are refused, not the newest:
 // credit returns in bursts, which a short queue could not fill.
 type Backlog struct {
@@ -49,7 +49,7 @@ func (b *Backlog) recordFullQueue(now time.Duration) {
 
 // getOverloadedTimeout returns the longest timeout for which the backlog is an overload.
 func (b *Backlog) getOverloadedTimeout(now time.Duration) time.Duration {
-	timeout := (now - b.start) / 9 * 10
+	timeout := now - b.start
 	if b.peakDelay < MaxWait {
 		return min(timeout, 4*b.peakDelay)
 	}

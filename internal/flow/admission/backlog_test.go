@@ -49,7 +49,7 @@ func TestDrainingBacklogIsNoOverload(t *testing.T) {
 	}
 }
 
-func TestFullQueueIsNoOverloadUntilItHasLastedMostOfTheTimeout(t *testing.T) {
+func TestFullQueueIsNoOverloadUntilItOutlastsTheTimeout(t *testing.T) {
 	m := newLoadModel(10*time.Second, 1<<20)
 	early := m.run(9*time.Second, 20, 1)
 	require.Positive(t, early.failureCounts[FullFailure])
@@ -58,8 +58,10 @@ func TestFullQueueIsNoOverloadUntilItHasLastedMostOfTheTimeout(t *testing.T) {
 	require.Positive(t, m.run(2*time.Second, 20, 1).failureCounts[OverloadedFailure])
 }
 
-func TestOverloadIsRecognizedWithinTheTimeout(t *testing.T) {
-	require.Positive(t, newLoadModel(10*time.Second, 1<<30).run(9500*time.Millisecond, 20, 10).failureCounts[OverloadedFailure])
+func TestOverloadIsRecognizedAtTheTimeout(t *testing.T) {
+	m := newLoadModel(10*time.Second, 1<<30)
+	require.Zero(t, m.run(10*time.Second, 20, 10).failureCounts[OverloadedFailure])
+	require.Positive(t, m.run(50*time.Millisecond, 20, 10).failureCounts[OverloadedFailure])
 }
 
 func TestStandingQueueOfClosedLoopIsNoOverload(t *testing.T) {

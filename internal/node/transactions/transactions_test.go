@@ -184,11 +184,17 @@ func TestIdempotencyKeyCoversEveryPartition(t *testing.T) {
 }
 
 func TestFullWindowHoldsBackOnlyTransactionsOfItsShard(t *testing.T) {
+	for _, remainingMs := range []uint32{0, 10_000} {
+		checkFullWindow(t, remainingMs)
+	}
+}
+
+func checkFullWindow(t *testing.T, remainingMs uint32) {
 	n, outcomeCounts := newTestNode(t), map[pb.Outcome]int{}
 	submitTxn := func(lastKey string) {
 		txn := newMutations(pb.Mutation_KIND_GET, 3, 0)
 		txn.Mutations[2].Key = []byte(lastKey)
-		n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn, RemainingMs: 10_000}}, responderFunc(func(response *pb.Response) { outcomeCounts[response.Outcome]++ }))
+		n.service.Coordinator.TakeRequests([]*pb.Request{{Txn: txn, RemainingMs: remainingMs}}, responderFunc(func(response *pb.Response) { outcomeCounts[response.Outcome]++ }))
 	}
 	for range windowStepCount + 100 {
 		submitTxn("stalled")

@@ -45,7 +45,7 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 	require.Zero(t, run(2100*time.Millisecond, 400))
 	require.Zero(t, waitingCount, "the backlog of a stall drains at the shard's full speed")
 
-	require.Zero(t, run(timeout*9/10, 20))
+	require.Zero(t, run(timeout, 20))
 	require.InEpsilon(t, 20_000, inFlightCount, 0.05)
 	require.Positive(t, run(2*time.Second, 20))
 	require.False(t, limit.IsDraining())
