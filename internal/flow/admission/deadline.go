@@ -3,7 +3,8 @@
 // Its rules scale with the time that each caller is willing to wait:
 //
 //   - A request waits until only the last quarter of its timeout is left. Any stage
-//     then refuses it, so no work is done for a caller who has gone (Deadline).
+//     then refuses it, so no work is done for a caller who has gone. Behind a backlog,
+//     half of a short timeout must be left for the commit (Deadline).
 //   - A backlog waits for credit outside its leader, and costs only latency until it has
 //     stood, without draining, for about a request's timeout. It is then an overload, and
 //     the request is refused unless its wait is short (Backlog).
@@ -13,7 +14,6 @@
 package admission
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -23,6 +23,8 @@ const (
 	// unstatedTimeout is assumed in an overload for a caller that states none. It is
 	// short, because a long queue would serve nothing to a caller with a short one.
 	unstatedTimeout = 200 * time.Millisecond
+	// maxCommitMargin exceeds the slowest commits of a saturated core.
+	maxCommitMargin = 200 * time.Millisecond
 )
 
 // Deadline is the time that a caller gives one attempt.
@@ -32,6 +34,8 @@ type Deadline struct {
 	Timeout time.Duration
 	// CreditWait is how long the request has waited for credit in this node, which does not count against MaxWait.
 	CreditWait time.Duration
+	// SenderDelay is the time from the request's arrival in the node that forwarded it to Arrival, if it waited there.
+	SenderDelay time.Duration
 	// IsForwarded says that another node has sent the request.
 	IsForwarded bool
 }
@@ -41,13 +45,27 @@ func NewDeadline(arrival time.Duration, remainingMs uint32) Deadline {
 	return Deadline{Arrival: arrival, Timeout: time.Duration(remainingMs) * time.Millisecond}
 }
 
+// GetSenderDelay returns the SenderDelay of a forward that has waited in its sender, and then been in transit.
+func GetSenderDelay(wait, transit time.Duration) time.Duration {
+	if wait < standingDelay { // The link may simply be long.
+		return 0
+	}
+	return wait + transit
+}
+
 // GetExpiry returns the last time at which the request's execution may start.
 func (d Deadline) GetExpiry() time.Duration {
-	if d.IsForwarded { // Its response must also pass a gateway that may be saturated.
-		return d.Arrival + min(cmp.Or(d.Timeout/2, MaxWait), MaxWait)
+	margin, maxWait := d.Timeout/4, d.CreditWait+MaxWait
+	if d.Timeout == 0 {
+		return d.Arrival + maxWait
 	}
-	maxWait := d.CreditWait + MaxWait
-	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, maxWait), maxWait)
+	if d.IsForwarded { // Its response must also pass a gateway that may be saturated.
+		margin = d.Timeout / 2
+	}
+	if d.CreditWait >= standingDelay || d.SenderDelay > 0 { // Fractions of what each earlier wait has left would compound.
+		margin = max(margin, min((d.SenderDelay+d.Timeout)/2, maxCommitMargin))
+	}
+	return d.Arrival + min(d.Timeout-margin, maxWait)
 }
 
 // GetRemainingMs returns the remaining_ms with which to send the request on.

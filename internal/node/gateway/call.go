@@ -28,6 +28,8 @@ type origin struct {
 	isSystem bool
 	// forwarder is the node that forwarded the batch, or zero.
 	forwarder ids.NodeID
+	// senderDelay is that of admission.Deadline.
+	senderDelay time.Duration
 }
 
 // call implements replica.Call.
@@ -84,7 +86,7 @@ func (c *call) GetSize() int { return c.size }
 
 func (c *call) GetDeadline() admission.Deadline {
 	deadline := admission.NewDeadline(c.arrival, c.RemainingMs)
-	deadline.IsForwarded, deadline.CreditWait = c.forwarder != 0, c.creditWait
+	deadline.IsForwarded, deadline.CreditWait, deadline.SenderDelay = c.forwarder != 0, c.creditWait, c.senderDelay
 	return deadline
 }
 

@@ -224,7 +224,8 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	if message.InFlightCost > 0 && len(message.Requests) > 0 {
 		collector.prepareGrant(message, len(requests.FlatWrites) > 0 || requests.Messages[0].IsWrite(), transit)
 	}
-	g.execute(requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
+	senderDelay := admission.GetSenderDelay(time.Duration(message.WaitMs)*time.Millisecond, transit)
+	g.execute(requests, origin{responder: collector, isSystem: message.System, forwarder: from, senderDelay: senderDelay}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.
