@@ -66,7 +66,7 @@ func (s *Scheduler) RunFor(duration time.Duration) {
 // reports whether that happened within timeout. A task must not call it.
 func (s *Scheduler) RunUntil(condition func() bool, timeout time.Duration) bool {
 	defer s.stopIdleCoroutines()
-	deadline := s.elapsed + timeout
+	deadline := s.elapsed + max(timeout, 0) // The clock is monotonic.
 	for !condition() {
 		if len(s.events) == 0 || s.events[0].due > deadline {
 			s.elapsed = deadline

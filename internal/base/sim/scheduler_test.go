@@ -64,3 +64,10 @@ func TestOtherTasksRunDuringSleep(t *testing.T) {
 	require.Equal(t, []string{"timer", "sleeper"}, ran)
 	require.False(t, process.Sleep(time.Second), "Sleep outside a task")
 }
+
+func TestNegativeDurationDoesNotTurnClockBack(t *testing.T) {
+	scheduler := NewScheduler(1)
+	scheduler.RunFor(time.Second)
+	scheduler.RunFor(-time.Millisecond)
+	require.Equal(t, time.Second, scheduler.Elapsed())
+}
