@@ -72,3 +72,19 @@ The other two nodes' late batches kept the long timeout in force for the silent 
 
 With a timeout of 5 s, the last fault left 282 of 4,200 writes unknown, instead of none. That is worse than the bug, and takes a milder fault.
 Not tried: scaling the extension with the measured delay.
+
+## A fourth fix, which was undone
+
+Its code is in the commit "Close a silent connection only if a new one is prompt". A handshake is free of TCP's backoff, so it does tell the end of an outage from a saturated link. With over 256 unanswered requests, the client dialled every 250 ms after 4 s of silence, and closed the old connection only after a prompt handshake, or after 8 s.
+
+Three nodes, eight clients, 48,000 writes at 3,000/s with a timeout of 10 s, and `tbf` on the clients' downlink for 11 s. Two runs unchanged and one with the fix, on shared cores:
+
+| Downlink and queue | Attempts a write, unchanged; fixed | Unknown | Rejected |
+|---|---|---|---|
+| 600 kbit/s, 2 s | 1.11, 1.12; 1.05 | 69, 523; 846 | 0, 24; 97 |
+| 300 kbit/s, 0.5 s | 1.18, 1.11; 1.08 | 2,377, 3,194; 2,887 | 371, 675; 3,243 |
+| 300 kbit/s, 0.05 s | 1.18, 1.17; 1.05 | 1,837, 2,983; 1,698 | 249, 254; 3,488 |
+| 150 kbit/s, 0.5 s | 1.15, 0.93; 1.14 | 4,167, 4,983; 3,440 | 629, 2,318; 505 |
+| None for 4 s: slowest write | 4.2, 4.7; 4.8 s | 0 | 0 |
+
+It prolonged no outage, and saved some repeats, but as many requests failed, or more. These links stay saturated for longer than the timeout, and a response that cannot cross one in time leaves its write unknown whatever the client does. At 600 kbit/s no connection was closed at all, and the repeats were the tenth that the budget allows.

@@ -127,6 +127,18 @@ So a lossy node improved without meeting the promise, and a capped one may have 
 - A node that finds itself slow published the highest leader rate, to send its clients away. It found that only after 2.7 s in the trial that was read, and kept saying so long after the fault. All rows but the last include this, and it is removed.
 - Two pings a second for busy clients too, with loss read between them. `TestReliefOfMildOverloadFailsNoWrite/network` then failed one seed of four, and none with eight, which therefore stay.
 
+**A capped leader, traced.** Writes that were slow had left the old leader in time, but their second gateway was the capped node. Its pings returned in 125 ms, which is not late, while its forwards waited in its own socket. Two changes were tried, in the commits "Use loss-based congestion control between nodes" and "Move stranded requests off a capped gateway", and undone. Twelve cutovers each, on four reserved cores:
+
+| The leader sends 1 Mbit/s | Trials over 2 s | Median, s | Slowest, s |
+|---|---|---|---|
+| Unchanged, with BBR | 7 | 2.2 | 4.5 |
+| CUBIC between nodes | 10 | 3.1 | 3.7 |
+| And a slow gateway returns forwards after 0.7 s, which the client repeats without budget | 9 | 2.6 | 4.0 |
+
+BBR did keep one connection at 43 kbit/s for 12 s after a cap, but CUBIC was no better during it. Not tried: comparing the latency of requests, instead of pings, between a client's two gateways.
+
+**Two pings a second** are back for busy clients. They ping every 125 ms only while their last ping took over 31 ms, which is what the test of a filling link needed.
+
 ## What remains
 
 - The bound is approximate. A node with few clients publishes a low rate, so up to 16% of those 400 clients' attempts did not count as relayed.

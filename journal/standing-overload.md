@@ -32,7 +32,7 @@ A node's own clients are now one more sender, with a flow, credit and a `SenderQ
 | The replica's shedder and its copied policy | the gateway, which names its overloaded flows to the decoder |
 | A second scheduler for fetches without credit | nothing |
 
-Three rules stay, since credit cannot do their work: late refusals slow a client that retries at once; a write that would commit too late does not start; and a very long queue refuses forwards from senders that know no credits.
+Three rules stayed, since credit cannot do their work: late refusals slow a client that retries at once; a write that would commit too late does not start; and a very long queue refuses forwards from senders that know no credits.
 
 The fault tests found three gaps:
 
