@@ -23,8 +23,6 @@ type connection struct {
 	isProcessLate bool
 	// deadlineReadTime is when the socket was last read for a call at its deadline.
 	deadlineReadTime time.Duration
-	// handshakeDuration is how long the connection took to open. No redial starts before nextRedialTime.
-	handshakeDuration, nextRedialTime time.Duration
 
 	transfer transferMeter
 	sender   sender

@@ -80,7 +80,7 @@ func (d *dispatcher) markReady(added *connection, node *nodeselect.Node, socket 
 		return added.failure
 	}
 	now := readClock()
-	added.node, added.handshakeDuration, d.lastDialError = node, socket.handshakeDuration, nil
+	added.node, d.lastDialError = node, nil
 	d.clock.recordTime(readBatchTime(socket.greeting, now), true)
 	d.connections = append(d.connections, make([]*connection, max(0, node.Index+1-len(d.connections)))...)
 	d.connections[node.Index] = added

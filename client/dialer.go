@@ -24,8 +24,7 @@ const dialTimeout = 10 * time.Second
 // greetedSocket has delivered the node's first batch, which holds the cluster's time.
 type greetedSocket struct {
 	*rpc.Conn
-	greeting          *pb.ResponseBatch
-	handshakeDuration time.Duration
+	greeting *pb.ResponseBatch
 }
 
 // socketAdopter takes ownership of socket, which has reached address.
@@ -99,7 +98,6 @@ func (d *dialer) discoverCluster(ctx context.Context, adoptSocket socketAdopter)
 // openSocket connects to address; ctx bounds only that.
 func (d *dialer) openSocket(ctx context.Context, address string) (*greetedSocket, error) {
 	d.dialCount.Add(1)
-	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := rpc.DialFrames(ctx, address, d.config.TLS, rpc.ProtocolKV,
@@ -116,7 +114,6 @@ func (d *dialer) openSocket(ctx context.Context, address string) (*greetedSocket
 		conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
-	socket.handshakeDuration = time.Since(start)
 	return socket, nil
 }
 

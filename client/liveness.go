@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -84,12 +83,6 @@ func (d *dispatcher) applyCheck(check connectionCheck, now time.Duration) {
 	if action.PingTarget != nil {
 		d.sendQuery(action.PingTarget, nodeselect.NewPing())
 	}
-	if action.MustRedial && now >= check.nextRedialTime {
-		check.nextRedialTime = now + 2*d.selector.GetPingDelay()
-		d.goroutines.Add(1)
-		timeout := d.selector.GetPingDelay()/2 + 2*check.handshakeDuration
-		d.effects.addTask(func() { go d.closeIfReachable(check.connection, timeout) })
-	}
 	switch {
 	case action.MustClose:
 		d.dropConnection(check.connection, errSilent, now)
@@ -103,24 +96,6 @@ func (d *dispatcher) applyCheck(check connectionCheck, now time.Duration) {
 				d.abandonAttempt(call, now)
 			}
 		}
-	}
-}
-
-// closeIfReachable closes a silent connection if its node completes another handshake within timeout.
-func (d *dispatcher) closeIfReachable(silent *connection, timeout time.Duration) {
-	defer d.goroutines.Done()
-	start := readClock()
-	ctx, cancel := context.WithTimeout(d.lifetime, timeout)
-	defer cancel()
-	socket, err := d.dialer.openSocket(ctx, silent.node.Address)
-	if err != nil {
-		return
-	}
-	socket.Close()
-	d.mutex.Lock()
-	defer d.unlock()
-	if silent.failure == nil && !d.closed && silent.responses.receiveTime < start {
-		d.dropConnection(silent, errSilent, readClock())
 	}
 }
 

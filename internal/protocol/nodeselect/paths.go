@@ -96,9 +96,6 @@ type PathAction struct {
 	// IsLeft says that this check has found the path overtaken.
 	IsLeft    bool
 	MustClose bool
-	// MustRedial says to close the connection only if a new one to its node is prompt. A saturated link
-	// silences all connections, as an outage does, but it also delays a handshake, which TCP's backoff does not.
-	MustRedial bool
 }
 
 // GetPingDelay returns how long a response or a ping may take before the client acts.
@@ -195,14 +192,11 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 	case sample.IsTransferring:
 		path.silenceStart = now
 	}
-	unansweredCount, isPingLate := path.sentCount-path.answeredCount, node.IsAwaitingPong() && now-path.pingTime >= delay
-	if silence, timeout := now-path.silenceStart, s.getCloseTimeout(node, now); silence >= timeout {
-		action.MustRedial = len(s.ready) > 1 && !path.hasPromptAlternative && unansweredCount > maxCheapRepeatCount && silence < 2*timeout
-		if !action.MustRedial {
-			node.closures.recordEvent(now)
-			return PathAction{MustClose: true}
-		}
+	if now-path.silenceStart >= s.getCloseTimeout(node, now) {
+		node.closures.recordEvent(now)
+		return PathAction{MustClose: true}
 	}
+	unansweredCount, isPingLate := path.sentCount-path.answeredCount, node.IsAwaitingPong() && now-path.pingTime >= delay
 	if !path.isOvertaken && (unansweredCount > 1 || !node.IsAwaitingPong()) {
 		if isPingLate {
 			action.PingTarget = s.comparePaths(node, now)
