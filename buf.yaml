@@ -1,4 +1,4 @@
 version: v2
 modules:
   - path: .
-    excludes: [examples]
+    excludes: [clients, examples]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -55,19 +56,30 @@ seat/sec200#r1s3 is held by cart-4
 }
 
 func TestNodeExample(t *testing.T) {
-	skipWithoutProgram(t, "node")
-	if _, err := os.Stat("../../examples/nodejs/node_modules"); err != nil {
-		t.Skip("the example's packages are not installed; run `npm ci` in examples/nodejs")
+	harness.GetTypeScriptDirectory(t)
+	if _, err := os.Stat("../../examples/nodejs/node_modules/@finchline/splitkv"); err != nil {
+		t.Skip("the example's packages are not installed; run `npm install` in examples/nodejs")
 	}
 	cluster := startCluster(t, 3)
 	output, err := runProgram(t, "node", "examples/nodejs/hold-seats.js", cluster.Endpoints()[1], "cart-1", "r1s1", "r1s2")
 	require.NoError(t, err, output)
 	require.Contains(t, output, "cart-1 holds r1s1, r1s2 at version")
 
-	output, err = runProgram(t, "node", "examples/nodejs/hold-seats.js", cluster.Endpoints()[2], "cart-2", "r1s3", "r1s2")
+	unusedAddress, err := localcluster.FindFreeAddress()
+	require.NoError(t, err)
+	output, err = runProgram(t, "node", "examples/nodejs/hold-seats.js", unusedAddress+","+cluster.Endpoints()[2], "cart-2", "r1s3", "r1s2")
 	require.Error(t, err)
 	require.Equal(t, "seat/e42/sec101#r1s2 is taken by cart-1\n", output)
 	require.Len(t, scanAll(t, connect(t, cluster.Endpoints()...)), 2)
+}
+
+func TestTypeScriptClient(t *testing.T) {
+	command := exec.CommandContext(harness.NewContext(t), "npm", "test")
+	command.Dir = harness.GetTypeScriptDirectory(t)
+	skipWithoutProgram(t, "npm")
+	command.Env = append(os.Environ(), "SPLITKV="+harness.GetBinary(t), "TMPDIR="+t.TempDir())
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 func TestGrpcurlUsesAnyNode(t *testing.T) {

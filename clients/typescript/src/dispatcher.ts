@@ -1,0 +1,305 @@
+/**
+ * Decides when a request is sent again, and what its caller hears.
+ *
+ * A node's answer describes one attempt. An attempt without a definite answer may still apply, however
+ * the later ones end. From then on the write is in doubt: it is applied, a conflict or unknown, never rejected.
+ */
+import { checkTimeout, newArgumentError } from "./arguments.js";
+import type { Connection } from "./connection.js";
+import { encodeBody, type RequestKind } from "./encoding.js";
+import { RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
+import { ConnectionPool, type PoolListener } from "./pool.js";
+import * as pb from "./protocol.js";
+import type { CallOptions, ClientOptions } from "./types.js";
+import { ClusterClock, SequenceWindow, TIME_QUERY_DEADLINE_MICROS } from "./write-ids.js";
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+const MAX_PENDING_COUNT = 131_072;
+const MAX_PENDING_BYTES = 256 << 20;
+/** No valid request is larger, and one beyond a node's limit on messages would end the whole stream. */
+const MAX_REQUEST_BYTES = 8 << 20;
+const MIN_BACKOFF_MS = 10;
+/** It is short, because it adds to the pause after a leader fails. */
+const MAX_BACKOFF_MS = 200;
+const OVERLOAD_BACKOFF_MS = 500;
+/** A refused request is not sent again this close to its deadline, where it would end as unknown. */
+const LAST_ATTEMPT_MS = 500;
+/** The longest round trip whose reading of the cluster's time may set the estimate back. */
+const MAX_READING_DELAY_MS = 1000;
+
+const REASONS = new Map<pb.Failure_Reason | undefined, RejectionReason>([
+  [pb.Failure_Reason.INVALID, "invalid"],
+  [pb.Failure_Reason.OVERLOADED, "overloaded"],
+  [pb.Failure_Reason.DISK_FULL, "diskFull"],
+  [pb.Failure_Reason.DEADLINE_PASSED, "deadlinePassed"],
+  [pb.Failure_Reason.PERMISSION_DENIED, "permissionDenied"],
+  [pb.Failure_Reason.RESULTS_MISSING, "resultsMissing"],
+  [pb.Failure_Reason.RESTORING, "restoring"],
+]);
+
+function getReason(failure: pb.Failure | undefined): RejectionReason {
+  return failure?.snapshotLost ? "snapshotLost" : (REASONS.get(failure?.reason) ?? "unavailable");
+}
+
+/** One request, until its result. It has at most one attempt in flight. */
+class Call {
+  attemptCount = 0;
+  /** Set while an attempt is in flight. */
+  connection: Connection | undefined;
+  /** The connection on which the last attempt reached no leader. */
+  avoided: Connection | undefined;
+  lastFailure: pb.Failure | undefined;
+  isInDoubt = false;
+  isFinished = false;
+  /** These are set by the first attempt of a write. */
+  window: SequenceWindow | undefined;
+  sequence = 0;
+  sentMicros = 0;
+  deadlineMicros = 0;
+  timer: NodeJS.Timeout | undefined;
+  removeAbortListener: (() => void) | undefined;
+  readonly start = performance.now();
+
+  constructor(
+    readonly kind: RequestKind<never>,
+    readonly body: Uint8Array,
+    readonly timeoutMs: number,
+    readonly resolve: (response: pb.Response) => void,
+    readonly reject: (error: Error) => void,
+  ) {}
+
+  get deadline(): number {
+    return this.start + this.timeoutMs;
+  }
+
+  /** Whether the last attempt is one that can change records. */
+  get mayApply(): boolean {
+    return this.deadlineMicros > TIME_QUERY_DEADLINE_MICROS;
+  }
+}
+
+export class Dispatcher implements PoolListener<Call> {
+  readonly pool: ConnectionPool<Call>;
+  hybridTimeMicros = 0n;
+
+  readonly #timeoutMs: number;
+  readonly #clock = new ClusterClock();
+  #window = new SequenceWindow();
+  /** The calls that wait for a connection with room, in order of arrival. */
+  readonly #queue = new Set<Call>();
+  #pendingCount = 0;
+  #pendingBytes = 0;
+  #closing: Promise<void> | undefined;
+  #onIdle: (() => void) | undefined;
+
+  constructor(options: ClientOptions) {
+    this.#timeoutMs = checkTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    this.pool = new ConnectionPool<Call>(options, this);
+  }
+
+  connect(): Promise<void> {
+    return this.pool.connect(this.#timeoutMs);
+  }
+
+  /** Resolves with a response that is applied or a conflict. */
+  execute<Body>(kind: RequestKind<Body>, request: Body, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<pb.Response> {
+    const body = encodeBody(kind, request);
+    return new Promise((resolve, reject) => {
+      this.#checkAdmission(body.length, signal);
+      const call = new Call(kind, body, checkTimeout(timeoutMs), resolve, reject);
+      this.#pendingCount++;
+      this.#pendingBytes += body.length;
+      call.timer = setTimeout(this.#expireCall, timeoutMs, call);
+      if (signal) {
+        const abort = (): void => this.#abortCall(call, "aborted by the signal");
+        signal.addEventListener("abort", abort);
+        call.removeAbortListener = () => signal.removeEventListener("abort", abort);
+      }
+      this.#enqueueCall(call);
+    });
+  }
+
+  /** Refuses new calls, and closes the connections once the pending ones have finished. */
+  close(): Promise<void> {
+    this.#closing ??= new Promise<void>((resolve) => {
+      this.#onIdle = resolve;
+      if (this.#pendingCount === 0) resolve();
+    }).then(() => this.pool.close());
+    return this.#closing;
+  }
+
+  onBatch(connection: Connection, batch: pb.ResponseBatch, calls: (Call | undefined)[]): void {
+    // Until the connection is ready, its node may be of another cluster.
+    if (connection.clusterId !== this.pool.clusterId) return;
+    if (!batch.clusterTimeUnconfirmed) {
+      this.#clock.recordTime(batch.clusterTimeMicros, performance.now() - (calls.at(-1)?.start ?? -Infinity) < MAX_READING_DELAY_MS);
+    }
+    if (batch.hybridTimeMicros && batch.hybridTimeMicros > this.hybridTimeMicros) this.hybridTimeMicros = batch.hybridTimeMicros;
+    let hasSuccess = false;
+    for (const [index, response] of (batch.responses ?? []).entries()) {
+      const call = calls[index];
+      if (!call || call.isFinished) continue;
+      if (response.outcome === pb.Outcome.APPLIED || response.outcome === pb.Outcome.CONFLICT) {
+        hasSuccess = true;
+        this.#finishCall(call);
+        call.resolve(response);
+      } else {
+        this.#handleFailure(call, response.outcome === pb.Outcome.REJECTED, response.failure ?? {});
+      }
+    }
+    if (hasSuccess) this.pool.recordSuccess(connection);
+    this.#sendQueued();
+  }
+
+  onClose(connection: Connection, error: Error, unanswered: Call[]): void {
+    const failure = { reason: pb.Failure_Reason.UNAVAILABLE, message: `${connection.address}: ${error.message}` };
+    for (const call of unanswered) {
+      if (!call.isFinished) this.#handleFailure(call, false, failure);
+    }
+    this.#sendQueued();
+  }
+
+  onCheck(): void {
+    this.#sendQueued();
+  }
+
+  #checkAdmission(byteCount: number, signal: AbortSignal | undefined): void {
+    if (signal !== undefined && !(signal instanceof AbortSignal)) throw newArgumentError("signal", signal, "an AbortSignal");
+    if (signal?.aborted) throw new RejectedError("unavailable", "aborted by the signal");
+    if (this.#closing) throw new RejectedError("unavailable", "the client is closed");
+    if (byteCount > MAX_REQUEST_BYTES)
+      throw new RejectedError("invalid", `the request encodes to ${byteCount} bytes; the limit is 4 MiB of keys and values`);
+    if (this.#pendingCount >= MAX_PENDING_COUNT || this.#pendingBytes + byteCount > MAX_PENDING_BYTES) {
+      throw new RejectedError("overloaded", `the client has ${this.#pendingCount} pending requests, with ${this.#pendingBytes} bytes`);
+    }
+  }
+
+  readonly #enqueueCall = (call: Call): void => {
+    if (call.isFinished) return;
+    const connection = this.#queue.size === 0 ? this.pool.selectConnection(call.avoided) : undefined;
+    if (connection?.hasRoom) this.#sendAttempt(call, connection);
+    else this.#queue.add(call);
+  };
+
+  #sendQueued(): void {
+    for (const call of this.#queue) {
+      const connection = this.pool.selectConnection(call.avoided);
+      if (!connection) return;
+      // A backlog is shed here, while its requests can still be reported as rejected.
+      if (!connection.hasRoom && !call.isInDoubt && performance.now() - call.start > call.timeoutMs / 2) {
+        this.#failCall(call, {
+          reason: pb.Failure_Reason.OVERLOADED,
+          message: "the request waited half its timeout behind unanswered ones",
+        });
+        continue;
+      }
+      if (!connection.hasRoom) return;
+      this.#queue.delete(call);
+      this.#sendAttempt(call, connection);
+    }
+  }
+
+  #sendAttempt(call: Call, connection: Connection<Call>): void {
+    call.attemptCount++;
+    call.connection = connection;
+    const remainingMs = Math.max(1, Math.floor(call.deadline - performance.now()));
+    connection.send(call, remainingMs, call.kind.writeIdFieldNumber ? this.#createWriteId(call) : undefined);
+  }
+
+  /** Once an attempt may have applied, only the watermark and inDoubt change. */
+  #createWriteId(call: Call): pb.WriteID {
+    if (!call.window) {
+      call.window = this.#window = this.#window.getCurrent();
+      call.sequence = call.window.beginWrite();
+      call.sentMicros = Date.now() * 1000;
+    }
+    if (!call.mayApply) call.deadlineMicros = this.#clock.getWriteDeadlineMicros(call.deadline);
+    return {
+      clientHigh: call.window.clientHigh,
+      clientLow: call.window.clientLow,
+      sequence: BigInt(call.sequence),
+      watermark: BigInt(call.window.watermark),
+      deadlineMicros: BigInt(call.deadlineMicros),
+      inDoubt: call.isInDoubt,
+      sentMicros: BigInt(call.sentMicros),
+    };
+  }
+
+  #handleFailure(call: Call, isRejected: boolean, failure: pb.Failure): void {
+    const { connection } = call;
+    const reason = getReason(failure);
+    call.connection = undefined;
+    call.lastFailure = failure;
+    call.isInDoubt ||= !isRejected && call.mayApply;
+    call.avoided = reason === "unavailable" ? connection : undefined;
+    if (call.avoided) this.pool.recordUnavailable(call.avoided);
+
+    const delayMs = this.#restartWrite(call, failure) ? 0 : getRetryDelay(call, reason, failure);
+    if (delayMs === undefined) this.#failCall(call, failure);
+    else setTimeout(this.#enqueueCall, Math.round(delayMs), call).unref();
+  }
+
+  /** Returns true if no earlier attempt can apply, and one with another write ID may succeed. */
+  #restartWrite(call: Call, failure: pb.Failure): boolean {
+    if (failure.conflictValueLost) {
+      call.window?.finishWrite(call.sequence);
+      call.window = undefined;
+      call.isInDoubt = false;
+    } else if (failure.reason === pb.Failure_Reason.DEADLINE_PASSED) {
+      // The client's estimate of the cluster's time may have been behind.
+      this.#clock.recordTime(failure.shardTimeMicros, false);
+      if (call.isInDoubt || this.#clock.getWriteDeadlineMicros(call.deadline) - call.deadlineMicros < MAX_READING_DELAY_MS * 1000)
+        return false;
+    } else {
+      return false;
+    }
+    call.deadlineMicros = 0;
+    return true;
+  }
+
+  readonly #expireCall = (call: Call): void => this.#abortCall(call, `timed out after ${call.timeoutMs} ms`);
+
+  #abortCall(call: Call, cause: string): void {
+    call.isInDoubt ||= call.connection !== undefined && call.mayApply;
+    const lastMessage = this.pool.selectConnection() ? call.lastFailure?.message : this.pool.lastError;
+    this.#failCall(call, {
+      reason: call.lastFailure?.reason,
+      retryDelayMs: call.lastFailure?.retryDelayMs,
+      message: lastMessage ? `${cause}; last failure: ${lastMessage}` : cause,
+    });
+  }
+
+  #failCall(call: Call, failure: pb.Failure): void {
+    this.#finishCall(call);
+    this.#queue.delete(call);
+    const message = failure.message ?? "";
+    call.reject(
+      call.isInDoubt
+        ? new UnknownOutcomeError(message, this.#clock.getSettleTime(call.deadlineMicros))
+        : new RejectedError(getReason(failure), message, failure.retryDelayMs),
+    );
+  }
+
+  #finishCall(call: Call): void {
+    call.isFinished = true;
+    clearTimeout(call.timer);
+    call.removeAbortListener?.();
+    call.window?.finishWrite(call.sequence);
+    this.#pendingBytes -= call.body.length;
+    if (--this.#pendingCount === 0) this.#onIdle?.();
+  }
+}
+
+/** Returns undefined if the failure ends the call. */
+function getRetryDelay(call: Call, reason: RejectionReason, failure: pb.Failure): number | undefined {
+  const minDelayMs = failure.retryDelayMs ?? 0;
+  if (reason === "unavailable") {
+    return minDelayMs + Math.random() * Math.min(MIN_BACKOFF_MS * 2 ** (call.attemptCount - 1), MAX_BACKOFF_MS);
+  }
+  if (reason !== "overloaded" && reason !== "diskFull") return undefined;
+  const delayMs = minDelayMs + Math.random() * Math.max(minDelayMs, Math.min(MAX_BACKOFF_MS * call.attemptCount, OVERLOAD_BACKOFF_MS));
+  if (call.isInDoubt) return delayMs;
+  // A prompt refusal sheds a lasting overload.
+  const maxDelayMs = call.deadline - performance.now() - Math.min(LAST_ATTEMPT_MS, call.timeoutMs * 0.75);
+  return failure.transient && maxDelayMs > minDelayMs ? Math.min(delayMs, maxDelayMs) : undefined;
+}

@@ -1,0 +1,3 @@
+export { Client } from "./client.js";
+export { ConflictError, RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
+export type * from "./types.js";

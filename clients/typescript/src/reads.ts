@@ -1,0 +1,89 @@
+/** Reads that may take several responses. A leader keeps a partition's snapshot between them, but can lose it. */
+import { newArgumentError } from "./arguments.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { GET, SCAN } from "./encoding.js";
+import { RejectedError } from "./errors.js";
+import type * as pb from "./protocol.js";
+import { convertOptionalRecord, convertRecord } from "./records.js";
+import type { CallOptions, StoredRecord } from "./types.js";
+
+const MAX_BATCH_KEYS = 10_000;
+/** How often the read of one partition starts again. */
+const MAX_RESTART_COUNT = 8;
+/** A scan reads this many pages of a partition, about 64 MiB, before it yields the first record. */
+const MAX_JOINED_PAGES = 32;
+const PARTITION_SEPARATOR = 0x23;
+
+async function restartIfSnapshotLost<Result>(read: () => Promise<Result>): Promise<Result> {
+  for (let restartCount = 0; ; restartCount++) {
+    try {
+      return await read();
+    } catch (error) {
+      if (!(error instanceof RejectedError && error.reason === "snapshotLost" && restartCount < MAX_RESTART_COUNT)) throw error;
+    }
+  }
+}
+
+async function readPartition(dispatcher: Dispatcher, keys: Buffer[], options: CallOptions): Promise<pb.Record[]> {
+  let records: pb.Record[] = [];
+  for (let snapshotId: bigint | undefined; records.length < keys.length;) {
+    const response = await dispatcher.execute(GET, { keys: keys.slice(records.length), snapshotId }, options);
+    records = records.concat(response.records ?? []);
+    snapshotId = response.snapshotId;
+  }
+  return records;
+}
+
+/** Sends a request for each partition, which needs no routes and reads all shards at once. */
+export async function readKeys(dispatcher: Dispatcher, keys: Buffer[], options: CallOptions): Promise<(StoredRecord | undefined)[]> {
+  if (keys.length > MAX_BATCH_KEYS) throw newArgumentError("keys.length", keys.length, `at most ${MAX_BATCH_KEYS}`);
+  const partitions = new Map<string, { key: Buffer; index: number }[]>();
+  for (const [index, key] of keys.entries()) {
+    const partition = key.toString("latin1", 0, key.indexOf(PARTITION_SEPARATOR) + 1 || key.length);
+    const entries = partitions.get(partition) ?? [];
+    entries.push({ key, index });
+    partitions.set(partition, entries);
+  }
+  const records = Array.from<StoredRecord | undefined>({ length: keys.length });
+  const reads = [...partitions.values()].map(async (entries) => {
+    entries.sort((a, b) => Buffer.compare(a.key, b.key));
+    const sortedKeys = entries.map(({ key }) => key);
+    const found = await restartIfSnapshotLost(() => readPartition(dispatcher, sortedKeys, options));
+    for (const [position, { index }] of entries.entries()) records[index] = convertOptionalRecord(found[position]);
+  });
+  await Promise.all(reads);
+  return records;
+}
+
+/** Reads a page and, while it ends inside a partition, the next ones, so that the snapshot does not wait for a slow consumer. */
+async function readPages(
+  dispatcher: Dispatcher,
+  first: pb.ScanRequest,
+  options: CallOptions,
+): Promise<{ pages: pb.Record[][]; next: pb.ScanRequest }> {
+  const pages: pb.Record[][] = [];
+  let next = first;
+  do {
+    const response = await dispatcher.execute(SCAN, next, options);
+    pages.push(response.records ?? []);
+    next = { ...first, start: response.nextStart, cursor: response.cursor };
+  } while (next.cursor?.length && pages.length < MAX_JOINED_PAGES);
+  return { pages, next };
+}
+
+export async function* scanRecords(
+  dispatcher: Dispatcher,
+  first: pb.ScanRequest,
+  options: CallOptions,
+): AsyncGenerator<StoredRecord, void, undefined> {
+  let request: pb.ScanRequest = { ...first, pinSnapshot: true };
+  do {
+    const read = readPages.bind(undefined, dispatcher, request, options);
+    // With a cursor, the partition's first records have been yielded already.
+    const { pages, next } = await (request.cursor?.length ? read() : restartIfSnapshotLost(read));
+    for (const page of pages) {
+      for (const record of page) yield convertRecord(record);
+    }
+    request = next;
+  } while (request.start?.length);
+}

@@ -1,0 +1,78 @@
+/** What a write ID needs: a sequence, and a deadline in the cluster's time. */
+import { randomBytes } from "node:crypto";
+
+/**
+ * A shard keeps a client ID's results from its watermark on, and at most 65,536 of them. One write
+ * that waits for another shard holds the watermark back, so an ID ends after this many later writes.
+ */
+const MAX_WINDOW_SPAN = 32_768;
+
+/** The sequences of one client ID. */
+export class SequenceWindow {
+  #nextSequence = 1;
+  #watermark = 1;
+  readonly #finishedSequences = new Set<number>();
+
+  constructor(
+    readonly clientHigh: bigint = randomBytes(8).readBigUInt64LE() | 1n,
+    readonly clientLow: bigint = randomBytes(8).readBigUInt64LE(),
+  ) {}
+
+  /** The lowest sequence that may still be retried. */
+  get watermark(): number {
+    return this.#watermark;
+  }
+
+  /** Returns the window for the next write: this one, or that of a new client ID. */
+  getCurrent(): SequenceWindow {
+    if (this.#nextSequence - this.#watermark < MAX_WINDOW_SPAN) return this;
+    return new SequenceWindow(this.clientHigh, BigInt.asUintN(64, this.clientLow + 1n));
+  }
+
+  beginWrite(): number {
+    return this.#nextSequence++;
+  }
+
+  finishWrite(sequence: number): void {
+    if (sequence !== this.#watermark) {
+      this.#finishedSequences.add(sequence);
+      return;
+    }
+    do this.#watermark++;
+    while (this.#finishedSequences.delete(this.#watermark));
+  }
+}
+
+/** It has passed in every shard. A write with this deadline cannot apply, and its rejection tells the shard's time. */
+export const TIME_QUERY_DEADLINE_MICROS = 1;
+
+/** It extends a write's deadline past the caller's own, so that the nodes' clock differences do not refuse it early. */
+const DEADLINE_SLACK_MS = 5000;
+/** A read that begins this long after a write's deadline settles the write. */
+const SETTLE_DELAY_MS = 3000;
+/** It bounds the error of the local monotonic clock's rate. */
+const MAX_DRIFT = 0.01;
+
+/** An estimate of the cluster's time, from readings that a majority of some shard's clocks has confirmed. A reading can only be late. */
+export class ClusterClock {
+  /** The cluster's time when performance.now() was zero. */
+  #originMs: number | undefined;
+
+  /** Without `isPrompt`, the reading may have waited for any time, and so does not set the estimate back. */
+  recordTime(micros: bigint | undefined, isPrompt: boolean): void {
+    if (!micros) return;
+    const originMs = Number(micros) / 1000 - performance.now();
+    if (isPrompt || this.#originMs === undefined || originMs > this.#originMs) this.#originMs = originMs;
+  }
+
+  /** `deadline` is a value of performance.now(). */
+  getWriteDeadlineMicros(deadline: number): number {
+    if (this.#originMs === undefined) return TIME_QUERY_DEADLINE_MICROS;
+    return Math.floor((this.#originMs + deadline + DEADLINE_SLACK_MS) * 1000);
+  }
+
+  getSettleTime(writeDeadlineMicros: number): Date {
+    const remainingMs = writeDeadlineMicros / 1000 + SETTLE_DELAY_MS - (this.#originMs ?? performance.timeOrigin) - performance.now();
+    return new Date(Date.now() + Math.ceil(Math.max(remainingMs, 0) * (1 + MAX_DRIFT)) + 1);
+  }
+}

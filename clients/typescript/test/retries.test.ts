@@ -1,0 +1,192 @@
+/** The rules of retries, against scripted nodes. */
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { promisify } from "node:util";
+
+import * as grpc from "@grpc/grpc-js";
+
+import { Client, UnknownOutcomeError } from "../src/index.js";
+import * as pb from "../src/protocol.js";
+import { SequenceWindow } from "../src/write-ids.js";
+import { collect, connect } from "./cluster.js";
+
+type Step = pb.Response | "disconnect" | "ignore";
+const APPLIED: pb.Response = { outcome: pb.Outcome.APPLIED, version: 7n };
+const UNKNOWN: pb.Response = { outcome: pb.Outcome.UNKNOWN, failure: { reason: pb.Failure_Reason.UNAVAILABLE } };
+/** The nodes' clock is an hour ahead of the client's. */
+const getClusterMicros = (): bigint => BigInt(Date.now() + 3_600_000) * 1000n;
+let lastNodeId = 0;
+
+function newRejection(reason: pb.Failure_Reason, failure: pb.Failure = {}): pb.Response {
+  return { outcome: pb.Outcome.REJECTED, failure: { reason, ...failure } };
+}
+
+/** Answers the requests with `steps`, in order. */
+async function startNode(
+  context: TestContext,
+  steps: Step[],
+  { clusterId = "first", isTimeConfirmed = true } = {},
+): Promise<{ endpoints: string[]; requests: pb.Request[] }> {
+  const requests: pb.Request[] = [];
+  const header = new grpc.Metadata();
+  header.set(pb.CLUSTER_ID_HEADER, clusterId);
+  header.set(pb.NODE_ID_HEADER, String(++lastNodeId));
+  const serveStream = (stream: grpc.ServerDuplexStream<pb.RequestBatch, pb.ResponseBatch>): void => {
+    stream.sendMetadata(header);
+    stream.on("data", (batch: pb.RequestBatch) => {
+      const responses: pb.Response[] = [];
+      for (const request of batch.requests ?? []) {
+        const step = request.getRoutes ? APPLIED : (steps[requests.push(request) - 1] ?? "ignore");
+        if (step === "disconnect") stream.emit("error", { code: grpc.status.UNAVAILABLE });
+        else if (step !== "ignore") responses.push({ ...step, id: request.id });
+      }
+      if (stream.writable) stream.write({ responses, clusterTimeMicros: getClusterMicros(), clusterTimeUnconfirmed: !isTimeConfirmed });
+    });
+  };
+  const server = new grpc.Server();
+  const serialize = (batch: pb.ResponseBatch): Buffer => pb.viewBytes(pb.ResponseBatch.encode(batch).finish());
+  server.register(pb.KV_STREAM_METHOD, serveStream, serialize, (bytes) => pb.RequestBatch.decode(bytes), "bidi");
+  const port = await promisify(server.bindAsync.bind(server))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
+  context.after(() => server.forceShutdown());
+  return { endpoints: [`127.0.0.1:${port}`], requests };
+}
+
+async function connectToScript(
+  context: TestContext,
+  steps: Step[],
+  isTimeConfirmed = true,
+): Promise<{ store: Client; listWriteIds: () => pb.WriteID[] }> {
+  const { endpoints, requests } = await startNode(context, steps, { isTimeConfirmed });
+  const store = await connect(context, { endpoints, clusterId: "first" });
+  return { store, listWriteIds: () => requests.map((request) => request.txn?.writeId ?? {}) };
+}
+
+test("attempts share a write ID, which is in doubt after a lost one", async (context) => {
+  const transient = newRejection(pb.Failure_Reason.OVERLOADED, { transient: true });
+  const { store, listWriteIds } = await connectToScript(context, [
+    transient,
+    "disconnect",
+    newRejection(pb.Failure_Reason.OVERLOADED),
+    APPLIED,
+    APPLIED,
+  ]);
+  assert.equal((await store.put("key", "")).version, 7n);
+  await store.put("key", "");
+  const ids = listWriteIds();
+  assert.deepEqual(
+    ids.map(({ sequence, watermark, inDoubt }) => [sequence, watermark, inDoubt]),
+    [
+      [1n, 1n, false],
+      [1n, 1n, false],
+      [1n, 1n, true],
+      [1n, 1n, true],
+      [2n, 2n, false],
+    ],
+  );
+  assert.equal(new Set(ids.slice(0, 4).map(({ deadlineMicros }) => deadlineMicros)).size, 1);
+  assert.ok((ids[0]?.deadlineMicros ?? 0n) > getClusterMicros());
+});
+
+test("a write in doubt is never rejected", async (context) => {
+  for (const reason of [pb.Failure_Reason.INVALID, pb.Failure_Reason.DEADLINE_PASSED, pb.Failure_Reason.RESTORING]) {
+    const { store } = await connectToScript(context, [
+      UNKNOWN,
+      newRejection(reason, { shardTimeMicros: getClusterMicros() + 90_000_000n }),
+    ]);
+    await assert.rejects(store.put("key", ""), UnknownOutcomeError);
+  }
+});
+
+test("a lasting overload is rejected at once", async (context) => {
+  const { store } = await connectToScript(context, [newRejection(pb.Failure_Reason.OVERLOADED, { retryDelayMs: 40 })]);
+  await assert.rejects(store.put("key", ""), { name: "RejectedError", reason: "overloaded", retryDelayMs: 40 });
+});
+
+test("an unanswered write is unknown until after its deadline, and an unanswered read is rejected", async (context) => {
+  const { store, listWriteIds } = await connectToScript(context, [APPLIED, "ignore", APPLIED]);
+  await store.get("key");
+  const controller = new AbortController();
+  const written = store.put("key", "", { signal: controller.signal }).catch((error: unknown) => error);
+  await store.get("key");
+  controller.abort();
+  const error = await written;
+  assert.ok(error instanceof UnknownOutcomeError);
+  assert.ok(error.settledAt.getTime() + 3_600_000 >= Number((listWriteIds()[1]?.deadlineMicros ?? 0n) / 1000n) + 3000);
+  await assert.rejects(store.get("key", { timeoutMs: 20 }), { name: "RejectedError", message: /timed out after 20 ms/ });
+});
+
+test("without a confirmed time, the first attempt only asks the shard for it", async (context) => {
+  const answer = newRejection(pb.Failure_Reason.DEADLINE_PASSED, { shardTimeMicros: getClusterMicros() });
+  const { store, listWriteIds } = await connectToScript(context, ["disconnect", answer, APPLIED], false);
+  await store.put("key", "");
+  assert.deepEqual(
+    listWriteIds().map(({ deadlineMicros = 0n, inDoubt }) => [deadlineMicros > 1n, inDoubt]),
+    [
+      [false, false],
+      [false, false],
+      [true, false],
+    ],
+  );
+});
+
+test("a conflict whose value is lost is repeated with a new sequence", async (context) => {
+  const { store, listWriteIds } = await connectToScript(context, [UNKNOWN, { ...UNKNOWN, failure: { conflictValueLost: true } }, APPLIED]);
+  await store.put("key", "");
+  assert.deepEqual(
+    listWriteIds().map(({ sequence, inDoubt }) => [sequence, inDoubt]),
+    [
+      [1n, false],
+      [1n, true],
+      [2n, false],
+    ],
+  );
+});
+
+test("a range delete that stops after a part is unknown", async (context) => {
+  const { store } = await connectToScript(context, [
+    { ...APPLIED, remainder: { start: Buffer.from("m") } },
+    newRejection(pb.Failure_Reason.DISK_FULL),
+  ]);
+  await assert.rejects(store.deleteRange({ start: "a", end: "z" }, { idempotencyKey: "clear" }), {
+    name: "UnknownOutcomeError",
+    idempotencyKey: Buffer.from("clear"),
+  });
+});
+
+test("a scan starts a partition again after a lost snapshot", async (context) => {
+  const newPage = (version: bigint, rest: pb.Response): pb.Response => ({
+    ...APPLIED,
+    records: [{ key: Buffer.from("p#"), version }],
+    ...rest,
+  });
+  const unfinished = { nextStart: Buffer.from("p#2"), cursor: Buffer.from("cursor") };
+  const lost = newRejection(pb.Failure_Reason.INVALID, { snapshotLost: true });
+  const { store } = await connectToScript(context, [newPage(1n, unfinished), lost, newPage(2n, unfinished), newPage(3n, {})]);
+  assert.deepEqual(
+    (await collect(store.scan({ prefix: "p#" }))).map(({ version }) => version),
+    [2n, 3n],
+  );
+});
+
+test("two endpoints outvote a node of another cluster", async (context) => {
+  const [foreign, first, second] = await Promise.all([
+    startNode(context, [], { clusterId: "other" }),
+    startNode(context, [APPLIED]),
+    startNode(context, [APPLIED]),
+  ]);
+  const store = await connect(context, { endpoints: [foreign, first, second].flatMap(({ endpoints }) => endpoints) });
+  await store.put("key", "");
+  assert.deepEqual([store.clusterId, foreign.requests], ["first", []]);
+  await assert.rejects(Client.connect({ endpoints: [...foreign.endpoints, ...first.endpoints] }), /different clusters/);
+  await assert.rejects(Client.connect({ endpoints: foreign.endpoints, clusterId: "first", timeoutMs: 200 }), { reason: "unavailable" });
+});
+
+test("one waiting write does not hold back the watermark of all later ones", () => {
+  const first = new SequenceWindow();
+  const waiting = first.beginWrite();
+  while (first.getCurrent() === first) first.finishWrite(first.beginWrite());
+  assert.equal(first.watermark, waiting);
+  assert.notEqual(first.getCurrent().clientLow, first.clientLow);
+  first.finishWrite(waiting);
+  assert.equal(first.watermark, first.beginWrite());
+});
