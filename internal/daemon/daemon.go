@@ -31,6 +31,7 @@ import (
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/platform/maxprocs"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -216,6 +217,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})
+	go maxprocs.FollowLoad(ctx) // The node and the server have read GOMAXPROCS.
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial, Logger: config.priorityLogger,
 		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {

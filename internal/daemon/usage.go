@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/platform/cputime"
 	"github.com/finchline/splitkv/internal/platform/heap"
+	"github.com/finchline/splitkv/internal/platform/maxprocs"
 	"github.com/finchline/splitkv/internal/platform/runqueue"
 )
 
@@ -64,7 +64,7 @@ func (m *usageMonitor) getCPUSignals() signals.Resources {
 
 func (m *usageMonitor) getUtilization(earlier, later usageSample) float64 {
 	usedCores := float64(later.cpuTime-earlier.cpuTime) / float64(later.time.Sub(earlier.time))
-	return min(usedCores/min(m.coreCount, float64(runtime.GOMAXPROCS(0))), 1)
+	return min(usedCores/min(m.coreCount, float64(maxprocs.GetCoreCount())), 1)
 }
 
 func (m *usageMonitor) sampleUsage(ctx context.Context, nodeBudget *budget.Budget) {

@@ -43,7 +43,7 @@ func newFrameLoops(getNode func() Node, cork *rounds.Cork) frameLoops {
 	}
 	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })
-	group.HasLowPriority, group.Pacer, group.DeferWake = true, pacer, cork.DeferFlush
+	group.HasLowPriority, group.Pacer, group.Cork = true, pacer, cork
 	return frameLoops{group, mergers}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/platform/maxprocs"
 )
 
 // The category with which a file is created selects the priority of its writes.
@@ -154,7 +155,7 @@ func (s *Scheduler) wrapWriter(file vfs.File, category vfs.DiskWriteCategory, er
 	case err != nil:
 		return nil, err
 	case category == LogCategory:
-		return &logWriter{File: file, limiter: s.writes, hasIdleCore: env.HasIdleCore}, nil
+		return &logWriter{File: file, limiter: s.writes, hasIdleCore: func() bool { return !maxprocs.IsLimited() && env.HasIdleCore() }}, nil
 	default:
 		return &backgroundWriter{File: file, limiter: s.writes, category: category}, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,11 +64,15 @@ func (p fakePacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
 
 func (p fakePacer) RecordProbe(earlyBytes, lateBytes int) { p.recordProbe(earlyBytes, lateBytes) }
 
+type delayingCork struct{ noCork }
+
+func (delayingCork) DeferFlush(flush func()) { time.AfterFunc(time.Microsecond, flush) }
+
 // newPacedGroup returns a Group whose loops sleep after some rounds, and wait for events after the others.
 func newPacedGroup(loopCount int) *Group {
 	var roundCount atomic.Int64
 	group := NewGroup(loopCount, func(int) {})
-	group.DeferWake = func(wake func()) { time.AfterFunc(time.Microsecond, wake) }
+	group.Cork = delayingCork{}
 	group.Pacer = fakePacer{recordProbe: func(int, int) {}, getInterval: func() time.Duration {
 		if roundCount.Add(1)%64 < 2 {
 			return time.Millisecond
@@ -188,4 +193,52 @@ func TestCloseReleasesAWriterWhoseReaderIsStuck(t *testing.T) {
 	socket.WaitForBacklog()
 	_, err = socket.Write([]byte{0})
 	require.Error(t, err)
+}
+
+// recordingCork counts the tasks that have begun and not ended.
+type recordingCork struct {
+	noCork
+	taskCount atomic.Int64
+}
+
+func (c *recordingCork) BeginTasks(count int) { c.taskCount.Add(int64(count)) }
+func (c *recordingCork) EndTasks(count int)   { c.taskCount.Add(-int64(count)) }
+
+// alignedPacer starts rounds at multiples of its duration on the wall clock.
+type alignedPacer time.Duration
+
+func (p alignedPacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
+	return now.Add(time.Duration(int64(p) - now.UnixNano()%int64(p))), time.Time{}
+}
+
+func (alignedPacer) RecordProbe(int, int) {}
+
+func TestPacedRoundIsCorkedUntilEveryLoopHasRead(t *testing.T) {
+	const loopCount = 3
+	cork := &recordingCork{}
+	var hasSeenAllTasks atomic.Bool
+	group := NewGroup(loopCount, func(int) {
+		if cork.taskCount.Load() >= loopCount {
+			hasSeenAllTasks.Store(true)
+		}
+	})
+	group.Cork, group.Pacer = cork, alignedPacer(5*time.Millisecond)
+	var isDone atomic.Bool
+	var sockets []*Socket
+	for range loopCount {
+		socket, _ := connectSockets(t)
+		require.NoError(t, group.Adopt(socket, func(int) bool { return isDone.Load() }))
+		sockets = append(sockets, socket)
+	}
+	require.Eventually(t, hasSeenAllTasks.Load, 30*time.Second, time.Millisecond)
+	isDone.Store(true)
+	for _, socket := range sockets {
+		socket.Wake()
+	}
+	require.Eventually(t, func() bool {
+		group.mutex.Lock()
+		defer group.mutex.Unlock()
+		return !slices.ContainsFunc(group.loops, func(l *loop) bool { return l != nil })
+	}, 30*time.Second, time.Millisecond)
+	require.Zero(t, cork.taskCount.Load())
 }

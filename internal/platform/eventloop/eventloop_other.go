@@ -20,7 +20,7 @@ type Socket struct {
 // Group has no loops on this system.
 type Group struct {
 	Pacer          Pacer
-	DeferWake      func(wake func())
+	Cork           Cork
 	HasLowPriority bool
 }
 

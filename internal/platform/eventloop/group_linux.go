@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,8 +19,8 @@ const IsSupported = true
 type Group struct {
 	// Pacer is optional, and must be set before the first Adopt.
 	Pacer Pacer
-	// DeferWake, if set before the first Adopt, may delay the wake-up of a loop, so that more Wakes share it.
-	DeferWake func(wake func())
+	// Cork is optional, and must be set before the first Adopt.
+	Cork Cork
 	// HasLowPriority, if set before the first Adopt, makes the loops yield while every core is busy. That suits
 	// sockets that bring new work. Responses end work, so a backlog of them would keep the cores busy for ever.
 	HasLowPriority bool
@@ -34,7 +35,7 @@ type Group struct {
 // NewGroup returns a Group whose loops call afterRound after each round of
 // turns, so that the work of those turns can be passed on in one batch.
 func NewGroup(loopCount int, afterRound func(loopIndex int)) *Group {
-	return &Group{afterRound: afterRound, loops: make([]*loop, loopCount), socketCounts: make([]int, loopCount)}
+	return &Group{Cork: noCork{}, afterRound: afterRound, loops: make([]*loop, loopCount), socketCounts: make([]int, loopCount)}
 }
 
 // Adopt takes socket from the runtime's poller. No Read or Write may be in
@@ -72,6 +73,20 @@ func detachDescriptor(connection *net.TCPConn) (duplicate int, err error) {
 		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	})
 	return duplicate, cmp.Or(controlError, os.NewSyscallError("fcntl", err))
+}
+
+// corkRound begins a task for each loop that waits for start, so that the
+// loop that wakes first does not flush its part of the round by itself.
+func (g *Group) corkRound(start time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, l := range g.loops {
+		if l != nil && l.awaitedStart.Load() == start.UnixNano() {
+			if g.Cork.BeginTasks(1); !l.awaitedStart.CompareAndSwap(start.UnixNano(), corkedStart) {
+				g.Cork.EndTasks(1)
+			}
+		}
+	}
 }
 
 func (g *Group) countRemoval(index int) {

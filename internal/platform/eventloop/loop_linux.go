@@ -19,6 +19,8 @@ const (
 	readBufferBytes = 64 << 10
 	// A round that has maxProbeEvents at its probe is full, and starts then.
 	maxProbeEvents = 512
+	// corkedStart says that the Cork counts the loop's round as a task.
+	corkedStart = -1
 )
 
 // loop gives turns to its sockets, one at a time.
@@ -37,6 +39,8 @@ type loop struct {
 
 	// isBehind says that the round has left events or bytes unread, so that the next must not wait.
 	isBehind atomic.Bool
+	// awaitedStart is the Unix time in nanoseconds of the paced round that the loop waits for, corkedStart, or zero.
+	awaitedStart atomic.Int64
 
 	mutex        sync.Mutex
 	added, woken []*Socket
@@ -93,11 +97,7 @@ func (l *loop) schedule(socket *Socket) {
 	l.woken = append(l.woken, socket)
 	if l.isParked {
 		l.isParked = false
-		if deferWake := l.group.DeferWake; deferWake != nil {
-			deferWake(l.waiter.interrupt)
-		} else {
-			l.waiter.interrupt()
-		}
+		l.group.Cork.DeferFlush(l.waiter.interrupt)
 	}
 }
 
@@ -119,10 +119,15 @@ func (l *loop) run() {
 			yielder.Yield()
 			l.waiter.waitForSockets(hasEvents)
 		} else {
-			l.waitForRound(start, probeTime)
+			l.awaitedStart.Store(start.UnixNano())
+			if l.waitForRound(start, probeTime); time.Until(start) <= 0 {
+				l.group.corkRound(start)
+			}
 		}
 		lastStart = time.Now()
-		l.runRound(l.events)
+		if l.runRound(l.events); l.awaitedStart.Swap(0) == corkedStart {
+			l.group.Cork.EndTasks(1)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -151,7 +152,10 @@ func (s *Socket) HasUnreadBytes() bool { return s.CountUnreadBytes() > 0 }
 // CountUnreadBytes returns how many received bytes the kernel holds.
 func (s *Socket) CountUnreadBytes() int {
 	var count uint32
-	s.queryKernel(func(descriptor int) { count, _ = unix.IoctlGetUint32(descriptor, unix.SIOCINQ) })
+	// The call never blocks, and an ordinary one would wake the runtime's monitor thread.
+	s.queryKernel(func(descriptor int) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCINQ, uintptr(unsafe.Pointer(&count)))
+	})
 	return int(count)
 }
 

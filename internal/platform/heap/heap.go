@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/platform/maxprocs"
 )
 
 const (
@@ -51,7 +52,7 @@ func FollowAllocation(ctx context.Context) {
 			bytesPerSecond := (current.allocatedBytes - previous.allocatedBytes) * uint64(time.Second/sampleInterval)
 			goalBytes := current.goalBytes
 			if isPaced {
-				if pacer.update(bytesPerSecond, current.liveBytes, runtime.GOMAXPROCS(0)) {
+				if pacer.update(bytesPerSecond, current.liveBytes, maxprocs.GetCoreCount()) {
 					debug.SetGCPercent(pacer.percent)
 				}
 				// After a collection, the sampled goal is the new live heap times the old GOGC.
@@ -65,7 +66,7 @@ func FollowAllocation(ctx context.Context) {
 				current.deductForeignMemory(limitBytes)
 			}
 			// Without an idle core, the margin would come out of the first seconds of an overload.
-			if bytesPerSecond >= minBusyBytesPerSecond && env.HasIdleCore() {
+			if bytesPerSecond >= minBusyBytesPerSecond && (maxprocs.IsLimited() || env.HasIdleCore()) {
 				marginBytes := min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes)
 				pages.populate(current.mappedBytes, min(current.mappedBytes+marginBytes, getRetainedBytes(goalBytes)))
 			}

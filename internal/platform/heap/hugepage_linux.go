@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,12 @@ const (
 	// stepBytes bounds how long one call holds the address space's lock.
 	stepBytes = 2 << 20
 )
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
 
 // hugePages holds, in order, the addresses of the blocks at the start of the heap.
 type hugePages struct{ blocks []uintptr }
@@ -58,13 +65,24 @@ func (p *hugePages) withdraw() {
 // MADV_POPULATE_WRITE holds the address space's lock while it clears a huge page,
 // and the runtime's allocator waits for that lock with the heap's held. A fault from
 // user mode takes neither. So the call is left only the small pages.
+//
+// The faults hold no processor, since the process may have only one. So populate must not grow its stack.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+//go:noinline
 func (p hugePages) populate(startOffset, endOffset uint64) {
-	endOffset = min(endOffset, uint64(len(p.blocks))*blockBytes)
+	if endOffset = min(endOffset, uint64(len(p.blocks))*blockBytes); startOffset >= endOffset {
+		return
+	}
+	entersyscallblock()
 	for offset := startOffset - startOffset%stepBytes; offset+stepBytes <= endOffset; offset += stepBytes {
 		address := p.blocks[offset/blockBytes] + uintptr(offset%blockBytes)
 		// A step need not be aligned, so each of its ends may be in another huge page.
 		touchPage(address)
 		touchPage(address + stepBytes - 4)
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, stepBytes, unix.MADV_POPULATE_WRITE) // Linux before 5.14 refuses.
+		_, _, _ = syscall.RawSyscall6(unix.SYS_MADVISE, address, stepBytes, unix.MADV_POPULATE_WRITE, 0, 0, 0) // Linux before 5.14 refuses.
 	}
+	exitsyscall()
 }
