@@ -11,8 +11,8 @@ import (
 const (
 	// An interval is zero, or minInterval times a power of two, so nodes with different ones still share starts.
 	minInterval, maxInterval = 2 * time.Millisecond, 16 * time.Millisecond
-	// From busyRatePerCore requests a second on, a node without rounds would use most of its CPU. It stays busy down to lightRatePerCore.
-	busyRatePerCore, lightRatePerCore = 2750, 2400
+	// From busyRate requests a second on, a node without rounds would use most of a core, and outgrow one processor. It stays busy down to lightRate.
+	busyRate, lightRate = 2750, 2400
 	// A round of under minRoundRequests saves too little for its delay. One of maxRoundRequests needs to grow no further.
 	minRoundRequests, maxRoundRequests = 6, 768
 
@@ -135,7 +135,7 @@ func (p *Pacer) updateInterval(now time.Time) {
 		return
 	}
 	rate := float64(p.requestCount) / age.Seconds()
-	p.isBusy = rate >= float64(busyRatePerCore*p.coreCount) || p.isBusy && rate >= float64(lightRatePerCore*p.coreCount)
+	p.isBusy = rate >= busyRate || p.isBusy && rate >= lightRate
 	target, isUnsteady := p.chooseInterval(rate), p.isUnsteady()
 	p.unpacedRate = 0
 	switch {

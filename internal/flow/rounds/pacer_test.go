@@ -79,11 +79,11 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 	}{
 		{1, 64, 100, 0},
 		{8, 1, 2000, 0},
-		{8, 1, 10_000, minInterval},
+		{8, 1, 10_000, 4 * time.Millisecond},
 		{8, 1, 60_000, 4 * time.Millisecond},
 		{8, 16, 400_000, minInterval},
 		{4, 5, 1000, 8 * time.Millisecond},
-		{4, 5, 11_500, 8 * time.Millisecond},
+		{4, 5, 10_000, 8 * time.Millisecond},
 		{1, 4, 2200, 4 * time.Millisecond},
 		{1, 3, 3000, maxInterval},
 	} {
