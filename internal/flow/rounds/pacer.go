@@ -16,6 +16,9 @@ const (
 	// A round of under minRoundRequests saves too little for its delay. One of maxRoundRequests needs to grow no further.
 	minRoundRequests, maxRoundRequests = 6, 768
 
+	// batchPhase is the share of an interval that a gateway has to read its clients and reach the leaders.
+	batchPhase = 0.375
+
 	// Each window chooses the interval of the next.
 	windowDuration = 16 * maxInterval
 	// A shard is busy if it has minShardSamples of a window's first maxSampleCount requests.
@@ -95,18 +98,37 @@ func (p *Pacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
 	if p.updateInterval(now); p.interval == 0 {
 		return time.Time{}, time.Time{}
 	}
-	interval, wall := p.interval, time.Duration(now.UnixNano())
-	if p.isTrial {
-		interval = p.getTrialInterval()
-	} else if !p.checkStart.IsZero() {
-		interval /= checkDivisor
-	}
+	interval, wall := p.getRoundInterval(), time.Duration(now.UnixNano())
 	// Add keeps the monotonic reading, so a step of the wall clock cannot lengthen the wait.
 	start = now.Add(interval - wall%interval)
 	if wall%interval < interval/probeDivisor && (p.isTrial || p.checkStart.IsZero() && isProbed(uint64(wall/interval))) {
 		probeTime = start.Add(-interval / probeDivisor)
 	}
 	return start, probeTime
+}
+
+// GetBatchDelay returns the time until leaders next take their forwarded calls, or zero if they take them at once.
+//
+// That is batchPhase into each round, when the gateways' forwards have arrived, and again half
+// a round later, which serves late forwards and gateways with wrong clocks.
+func (p *Pacer) GetBatchDelay(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// Only ScheduleRound renews the interval, and a node without clients or with a backlog does not call it.
+	if p.interval == 0 || now.Sub(p.windowStart).Abs() > 2*windowDuration {
+		return 0
+	}
+	period := p.getRoundInterval() / 2
+	return period - (time.Duration(now.UnixNano())-time.Duration(batchPhase*float64(2*period)))%period
+}
+
+func (p *Pacer) getRoundInterval() time.Duration {
+	if p.isTrial {
+		return p.getTrialInterval()
+	} else if !p.checkStart.IsZero() {
+		return p.interval / checkDivisor
+	}
+	return p.interval
 }
 
 // isProbed hashes roundNumber, because callers that return every second round would evade a fixed period.
