@@ -213,15 +213,22 @@ func (p alignedPacer) ScheduleRound(now time.Time) (start, probeTime time.Time) 
 
 func (alignedPacer) RecordProbe(int, int) {}
 
-func TestPacedRoundIsCorkedUntilEveryLoopHasRead(t *testing.T) {
+func TestLoopsShareOneCorkedRound(t *testing.T) {
 	const loopCount = 3
 	cork := &recordingCork{}
-	var hasSeenAllTasks atomic.Bool
-	group := NewGroup(loopCount, func(int) {
-		if cork.taskCount.Load() >= loopCount {
-			hasSeenAllTasks.Store(true)
+	var group *Group
+	var sharingLoops atomic.Int64 // a set of loop indexes
+	var haveAllLoopsShared atomic.Bool
+	group = NewGroup(loopCount, func(loopIndex int) {
+		if group.IsRoundShared(loopIndex) {
+			sharingLoops.Or(1 << loopIndex)
 		}
 	})
+	group.AfterSharedRound = func() {
+		if sharingLoops.Swap(0) == 1<<loopCount-1 && cork.taskCount.Load() > 0 {
+			haveAllLoopsShared.Store(true)
+		}
+	}
 	group.Cork, group.Pacer = cork, alignedPacer(5*time.Millisecond)
 	var isDone atomic.Bool
 	var sockets []*Socket
@@ -230,7 +237,7 @@ func TestPacedRoundIsCorkedUntilEveryLoopHasRead(t *testing.T) {
 		require.NoError(t, group.Adopt(socket, func(int) bool { return isDone.Load() }))
 		sockets = append(sockets, socket)
 	}
-	require.Eventually(t, hasSeenAllTasks.Load, 30*time.Second, time.Millisecond)
+	require.Eventually(t, haveAllLoopsShared.Load, 30*time.Second, time.Millisecond)
 	isDone.Store(true)
 	for _, socket := range sockets {
 		socket.Wake()

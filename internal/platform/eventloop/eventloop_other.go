@@ -19,9 +19,10 @@ type Socket struct {
 
 // Group has no loops on this system.
 type Group struct {
-	Pacer          Pacer
-	Cork           Cork
-	HasLowPriority bool
+	Pacer            Pacer
+	Cork             Cork
+	AfterSharedRound func()
+	HasLowPriority   bool
 }
 
 func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{TCPConn: connection} }
@@ -37,4 +38,5 @@ func (s *Socket) Abort() error                       { return s.Close() }
 func (*Socket) IsDrained() bool                      { return true }
 func (*Socket) WaitForBacklog()                      {}
 func NewGroup(int, func(loopIndex int)) *Group       { return &Group{} }
+func (*Group) IsRoundShared(int) bool                { return false }
 func (*Group) Adopt(*Socket, ReadinessHandler) error { return errors.ErrUnsupported }

@@ -19,8 +19,9 @@ const IsSupported = true
 type Group struct {
 	// Pacer is optional, and must be set before the first Adopt.
 	Pacer Pacer
-	// Cork is optional, and must be set before the first Adopt.
-	Cork Cork
+	// Cork and AfterSharedRound may be replaced before the first Adopt. The latter runs on the last loop that ends a paced round.
+	Cork             Cork
+	AfterSharedRound func()
 	// HasLowPriority, if set before the first Adopt, makes the loops yield while every core is busy. That suits
 	// sockets that bring new work. Responses end work, so a backlog of them would keep the cores busy for ever.
 	HasLowPriority bool
@@ -30,12 +31,17 @@ type Group struct {
 	mutex        sync.Mutex
 	loops        []*loop // nil unless running
 	socketCounts []int
+	// sharingCount counts the loops whose awaitedStart is sharedStart.
+	sharingCount int
 }
 
 // NewGroup returns a Group whose loops call afterRound after each round of
 // turns, so that the work of those turns can be passed on in one batch.
 func NewGroup(loopCount int, afterRound func(loopIndex int)) *Group {
-	return &Group{Cork: noCork{}, afterRound: afterRound, loops: make([]*loop, loopCount), socketCounts: make([]int, loopCount)}
+	return &Group{
+		Cork: noCork{}, AfterSharedRound: func() {}, afterRound: afterRound,
+		loops: make([]*loop, loopCount), socketCounts: make([]int, loopCount),
+	}
 }
 
 // Adopt takes socket from the runtime's poller. No Read or Write may be in
@@ -75,17 +81,34 @@ func detachDescriptor(connection *net.TCPConn) (duplicate int, err error) {
 	return duplicate, cmp.Or(controlError, os.NewSyscallError("fcntl", err))
 }
 
-// corkRound begins a task for each loop that waits for start, so that the
-// loop that wakes first does not flush its part of the round by itself.
-func (g *Group) corkRound(start time.Time) {
+// shareRound makes one task of the rounds of all loops that wait for start, so that the
+// loop that wakes first does not pass on its part by itself.
+func (g *Group) shareRound(start time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, l := range g.loops {
-		if l != nil && l.awaitedStart.Load() == start.UnixNano() {
-			if g.Cork.BeginTasks(1); !l.awaitedStart.CompareAndSwap(start.UnixNano(), corkedStart) {
-				g.Cork.EndTasks(1)
+		if l != nil && l.awaitedStart.CompareAndSwap(start.UnixNano(), sharedStart) {
+			if g.sharingCount++; g.sharingCount == 1 {
+				g.Cork.BeginTasks(1)
 			}
 		}
+	}
+}
+
+// IsRoundShared reports, on the loop with loopIndex, whether AfterSharedRound will follow its round.
+func (g *Group) IsRoundShared(loopIndex int) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.loops[loopIndex].awaitedStart.Load() == sharedStart
+}
+
+func (g *Group) leaveSharedRound() {
+	g.mutex.Lock()
+	g.sharingCount--
+	isLast := g.sharingCount == 0
+	if g.mutex.Unlock(); isLast {
+		g.AfterSharedRound()
+		g.Cork.EndTasks(1)
 	}
 }
 

@@ -17,10 +17,10 @@ const (
 	// so that finishing old work goes before taking on new work.
 	maxRoundEvents  = 64
 	readBufferBytes = 64 << 10
-	// A round that has maxProbeEvents at its probe is full, and starts then.
+	// A paced round takes up to maxProbeEvents. One that has as many at its probe starts then.
 	maxProbeEvents = 512
-	// corkedStart says that the Cork counts the loop's round as a task.
-	corkedStart = -1
+	// sharedStart marks a loop that takes part in the group's paced round.
+	sharedStart = -1
 )
 
 // loop gives turns to its sockets, one at a time.
@@ -36,10 +36,12 @@ type loop struct {
 	buffer     []byte
 	events     []unix.EpollEvent
 	spareWoken []*Socket
+	// isPollFull says that the last poll may have left events.
+	isPollFull bool
 
 	// isBehind says that the round has left events or bytes unread, so that the next must not wait.
 	isBehind atomic.Bool
-	// awaitedStart is the Unix time in nanoseconds of the paced round that the loop waits for, corkedStart, or zero.
+	// awaitedStart is the Unix time in nanoseconds of the paced round that the loop waits for, sharedStart, or zero.
 	awaitedStart atomic.Int64
 
 	mutex        sync.Mutex
@@ -121,12 +123,12 @@ func (l *loop) run() {
 		} else {
 			l.awaitedStart.Store(start.UnixNano())
 			if l.waitForRound(start, probeTime); time.Until(start) <= 0 {
-				l.group.corkRound(start)
+				l.group.shareRound(start)
 			}
 		}
 		lastStart = time.Now()
-		if l.runRound(l.events); l.awaitedStart.Swap(0) == corkedStart {
-			l.group.Cork.EndTasks(1)
+		if l.runRound(l.events); l.awaitedStart.Swap(0) == sharedStart {
+			l.group.leaveSharedRound()
 		}
 	}
 }
@@ -135,8 +137,11 @@ func (l *loop) run() {
 func (l *loop) waitForRound(start, probeTime time.Time) {
 	// A probe that starts late would count late bytes as early ones.
 	if probeTime.IsZero() || !l.serveWokenUntil(probeTime) || time.Since(probeTime) > start.Sub(probeTime)/3 {
-		l.serveWokenUntil(start)
-		l.poll(maxRoundEvents)
+		if l.serveWokenUntil(start) {
+			l.poll(maxProbeEvents)
+		} else {
+			l.poll(maxRoundEvents)
+		}
 		return
 	}
 	if l.poll(maxProbeEvents); len(l.events) == maxProbeEvents {
@@ -173,7 +178,7 @@ func (l *loop) countUnreadBytes() (byteCount int) {
 
 func (l *loop) runRound(events []unix.EpollEvent) {
 	woken := l.takeWoken(l.spareWoken)
-	l.isBehind.Store(len(events) >= maxRoundEvents)
+	l.isBehind.Store(len(events) > 0 && l.isPollFull)
 	for _, event := range events {
 		if socket := l.sockets[event.Fd]; socket != nil {
 			socket.handleEvents(event.Events)
@@ -197,6 +202,7 @@ func (l *loop) poll(maxCount int) bool {
 	if errno == 0 {
 		l.events = l.events[:len(l.events)+int(count)]
 	}
+	l.isPollFull = errno == 0 && int(count) == maxCount
 	return len(l.events) > 0
 }
 
