@@ -54,6 +54,7 @@ type daemon struct {
 	generation  machineGeneration
 
 	cork      *rounds.Cork
+	pacer     *rounds.Pacer
 	transport *transport.Transport
 	node      *node.Node
 	server    *server.Server
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer runtime.Close()
 	usage := startUsageMonitor(config.Budget)
 	defer usage.stop()
-	d.cork = rounds.NewCork(runtime)
+	d.cork, d.pacer = rounds.NewCork(runtime), rounds.NewPacer(maxprocs.GetCoreCount())
 	d.transport = transport.New(transport.Options{
 		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress, Responses: config.Budget.Responses,
 		PaceAllocation: config.Budget.PaceAllocation, Cork: d.cork,
@@ -144,7 +145,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		AwaitsDialBack: true, OpenObjectStore: objectstore.Open,
 
 		FS: fs, SetDiskUrgency: fs.SetUrgency, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
-		Network: d.transport, Cork: d.cork, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
+		Network: d.transport, Cork: d.cork, Pacer: d.pacer, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
 		ProbeJoinAddress: func(address string) (*pb.Node, bool) {
 			clusterID, _ := d.node.Identity()
 			return prober.Probe(clusterID, address)
@@ -212,7 +213,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), RestoresConflictValues: true,
 	}
 	d.server = server.New(server.Options{
-		OpenWatch: d.node.OpenWatch, Cork: d.cork,
+		OpenWatch: d.node.OpenWatch, Cork: d.cork, Pacer: d.pacer,
 		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },

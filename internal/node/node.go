@@ -71,6 +71,8 @@ type Options struct {
 	Network   Network
 	// Cork, if set, is the one that defers the frames of Network.
 	Cork *rounds.Cork
+	// Pacer, if set, is the one by which the server reads its clients.
+	Pacer *rounds.Pacer
 	// OpenRollbackDetector returns the machine's detector for the log with logID. The node closes it.
 	OpenRollbackDetector func(logID uint64) (diskio.RollbackDetector, error)
 	// IsMachineRestored, if set, reports whether the machine has resumed from a snapshot since the process started.

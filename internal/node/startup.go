@@ -111,7 +111,7 @@ func (n *Node) Start() (err error) {
 		VerifyFile: shared.Engine.VerifyFile, HasSpareSpace: n.replicas.hasSpareSpace, Send: n.sendSnapshotMessage,
 	})
 	n.gateway = gateway.New(gateway.Options{
-		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
+		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing, Pacer: options.Pacer, Cork: options.Cork,
 		GetReplica: n.getServingReplica, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
 		FanIn:  fanin.NewMeter(options.FanInConfig, shared.NodeID, func() []*pb.Node { return n.directory.ListRegisteredNodes() }),
 		IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown, CheckFeature: n.checkFeature,

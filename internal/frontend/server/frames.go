@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -29,8 +30,7 @@ type frameLoops struct {
 }
 
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
-func newFrameLoops(getNode func() Node, cork *rounds.Cork) frameLoops {
-	pacer := rounds.NewPacer(runtime.GOMAXPROCS(0))
+func newFrameLoops(getNode func() Node, pacer *rounds.Pacer, cork *rounds.Cork) frameLoops {
 	execute := func(requests kv.RequestBatch, responder Responder) {
 		node := getNode()
 		pacer.CountRequests(requests.Len(), func(index int) ids.ShardID {
@@ -42,7 +42,24 @@ func newFrameLoops(getNode func() Node, cork *rounds.Cork) frameLoops {
 		node.ExecuteBatch(requests, responder)
 	}
 	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
-	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })
+	// A paced round is executed once for all loops, so that each shard gets one batch or one forward.
+	var sharedMutex sync.Mutex
+	shared := requestMerger{execute: execute}
+	var group *eventloop.Group
+	group = eventloop.NewGroup(len(mergers), func(loopIndex int) {
+		if merger := &mergers[loopIndex]; len(merger.senders) > 0 && group.IsRoundShared(loopIndex) {
+			sharedMutex.Lock()
+			defer sharedMutex.Unlock()
+			shared.takeRequests(merger)
+		} else {
+			merger.flush()
+		}
+	})
+	group.AfterSharedRound = func() {
+		sharedMutex.Lock()
+		defer sharedMutex.Unlock()
+		shared.flush()
+	}
 	group.HasLowPriority, group.Pacer, group.Cork = true, pacer, cork
 	return frameLoops{group, mergers}
 }

@@ -43,22 +43,32 @@ func (m mergedSenders) HasRoom(index uint64, byteCount int) bool {
 }
 
 func (m *requestMerger) add(requests kv.RequestBatch, responder *admittedBatch) {
-	for _, request := range requests.Messages {
-		request.Id = m.addSender(responder, request.Id)
-		m.requests.Messages = append(m.requests.Messages, request)
-	}
-	for _, flat := range requests.FlatWrites {
-		flat.ID = m.addSender(responder, flat.ID)
-		m.requests.FlatWrites = append(m.requests.FlatWrites, flat)
-	}
+	m.appendRequests(requests, func(requestID uint64) mergedSender { return mergedSender{responder, requestID} })
 	if len(m.senders) >= maxMergedRequests {
 		m.flush()
 	}
 }
 
+// takeRequests empties other.
+func (m *requestMerger) takeRequests(other *requestMerger) {
+	m.appendRequests(other.requests, func(index uint64) mergedSender { return other.senders[index] })
+	other.reset()
+}
+
+func (m *requestMerger) appendRequests(requests kv.RequestBatch, getSender func(requestID uint64) mergedSender) {
+	for _, request := range requests.Messages {
+		request.Id = m.addSender(getSender(request.Id))
+		m.requests.Messages = append(m.requests.Messages, request)
+	}
+	for _, flat := range requests.FlatWrites {
+		flat.ID = m.addSender(getSender(flat.ID))
+		m.requests.FlatWrites = append(m.requests.FlatWrites, flat)
+	}
+}
+
 // addSender returns the request's ID in the merged batch.
-func (m *requestMerger) addSender(responder *admittedBatch, requestID uint64) uint64 {
-	m.senders = append(m.senders, mergedSender{responder, requestID})
+func (m *requestMerger) addSender(sender mergedSender) uint64 {
+	m.senders = append(m.senders, sender)
 	return uint64(len(m.senders) - 1)
 }
 
@@ -67,6 +77,10 @@ func (m *requestMerger) flush() {
 		return
 	}
 	m.execute(m.requests, slices.Clone(m.senders))
+	m.reset()
+}
+
+func (m *requestMerger) reset() {
 	m.requests.Reset()
 	clear(m.senders)
 	m.senders = m.senders[:0]

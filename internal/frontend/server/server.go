@@ -16,6 +16,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -81,6 +82,8 @@ type Options struct {
 	Budget      *budget.Budget
 	// Cork, if set, lets the responses of all shards that are at work share a frame.
 	Cork *rounds.Cork
+	// Pacer, if set, is the one that the node shares.
+	Pacer *rounds.Pacer
 	// GetIdentity returns the zero Identity until the node is a member.
 	GetIdentity func() rpc.Identity
 	// OpenWatch is called only after Start.
@@ -127,7 +130,7 @@ func New(options Options) *Server {
 	}
 	s.grpcReads.busyCallCount = int64(busyCallsPerCore * runtime.GOMAXPROCS(0))
 	s.connections = newConnectionSet(options.Budget, s.refusals)
-	s.loops = newFrameLoops(func() Node { return *s.node.Load() }, options.Cork)
+	s.loops = newFrameLoops(func() Node { return *s.node.Load() }, cmp.Or(options.Pacer, rounds.NewPacer(runtime.GOMAXPROCS(0))), options.Cork)
 	s.serveFrames = s.serveFramesBlocking
 	if eventloop.IsSupported {
 		s.serveFrames = s.serveFramesOnLoop

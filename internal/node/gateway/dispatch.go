@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -103,8 +104,10 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 // submitCalls passes calls to their leader on this node.
 func (g *Gateway) submitCalls(local *replica.Replica, route *pb.Route, calls []replica.Call) {
 	forwarded, own := partitionCalls(calls, func(c replica.Call) bool { return c.(*call).hasSenderCredit() })
-	if len(forwarded) > 0 {
+	if len(forwarded) > 0 && forwarded[0].(*call).class == admission.UrgentRequests {
 		local.Submit(forwarded)
+	} else if len(forwarded) > 0 {
+		g.batcher.AddCalls(local, forwarded, true)
 	}
 	if len(own) > 0 {
 		g.waiting.add(g.forwarder.sendToLeader(g.Self, route, own, g.Runtime.Elapsed()), true)

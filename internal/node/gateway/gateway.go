@@ -22,6 +22,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/transactions"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -66,6 +67,9 @@ type Options struct {
 	FanIn         *fanin.Meter
 	// CheckFeature returns nil if the cluster allows feature. description says why a request needs it.
 	CheckFeature func(feature ids.Feature, description string) *pb.Failure
+	// Pacer and Cork, if set, time the submissions to local leaders.
+	Pacer *rounds.Pacer
+	Cork  *rounds.Cork
 	// IsSlow, if set, reports whether requests should avoid this node.
 	IsSlow func() bool
 	// IsPeerDown, if set, reports whether a node is known to answer no ping.
@@ -82,6 +86,7 @@ type Gateway struct {
 	searches   searchLimiter
 	replies    replySender
 	credits    credit.Budget
+	batcher    rounds.Batcher[*replica.Replica, replica.Call]
 	busyShards readspread.Table
 	// Transactions must be set before the first request.
 	Transactions *transactions.Service
@@ -96,6 +101,7 @@ type Gateway struct {
 func New(options Options) *Gateway {
 	g := &Gateway{Options: options, searches: searchLimiter{searches: map[ids.ShardID]search{}}}
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
+	g.batcher.Runtime, g.batcher.Pacer, g.batcher.Cork, g.batcher.Submit = options.Runtime, options.Pacer, options.Cork, (*replica.Replica).Submit
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1, flows: newFlowTable(options.Queues, options.Self),
 		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),

@@ -38,11 +38,13 @@ func (f *forwarder) submitBatches(route *pb.Route, batches []batch) (unsent []re
 			unsent = append(unsent, next.calls...)
 			continue
 		}
-		if next.flow != nil {
-			local.CountWithheld(next.offeredCount - len(next.calls))
-			f.trackLocalCalls(local, next, now)
+		if next.flow == nil {
+			local.Submit(next.calls)
+			continue
 		}
-		local.Submit(next.calls)
+		local.CountWithheld(next.offeredCount - len(next.calls))
+		f.trackLocalCalls(local, next, now)
+		f.gateway.batcher.AddCalls(local, next.calls, false)
 	}
 	return unsent
 }
