@@ -84,6 +84,7 @@ func (c *connection) receive() {
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))
 			if !t.inboundBlocked.Load() {
 				copySmallEntries(batch.Messages)
+				c.peer.lastAppend.recordReceived(batch.Messages)
 				isPaced := t.options.PaceAllocation != nil && slices.ContainsFunc(batch.Messages, hasResponses)
 				if t.handler.Receive(c.peer.id, batch.Messages); isPaced {
 					_, frameBytes := c.conn.GetPartialFrameBytes()

@@ -70,6 +70,7 @@ type peer struct {
 	segments segmentCounters
 	// entriesEnd is when a link of slowLinkBytesPerSecond would have carried the entries sent so far.
 	entriesEnd atomic.Int64
+	lastAppend lastAppend
 }
 
 func newPeer(transport *Transport, id ids.NodeID) *peer {
@@ -82,15 +83,17 @@ func newPeer(transport *Transport, id ids.NodeID) *peer {
 }
 
 // chooseLane keeps pings from queueing behind entries, which would widen their
-// clock readings. Nodes that exchange few entries need no connection for that.
+// clock readings. Nodes that exchange few entries need no connection for that. While no
+// entry is in flight, a ping shares the frame and the wake-up of the heartbeats.
 func (p *peer) chooseLane(message *peerpb.Message, size int) *lane {
 	l := &p.lanes[getLaneKind(message)]
 	now, entriesEnd := l.transport.getElapsed(), time.Duration(p.entriesEnd.Load())
 	switch {
 	case len(message.Replica.GetRaft().GetEntries()) > 0:
+		p.lastAppend.recordSent(message.Replica)
 		entriesEnd = max(entriesEnd, now) + time.Duration(size)*time.Second/slowLinkBytesPerSecond
 		p.entriesEnd.Store(int64(min(entriesEnd, now+maxPingDelay+l.transport.timing.idleTimeout)))
-	case message.Ping != nil && entriesEnd-now > maxPingDelay && p.lanes[pingLane].keepConnected():
+	case message.Ping != nil && entriesEnd-now > maxPingDelay && p.lanes[pingLane].keepConnected() && p.lastAppend.isUnacknowledged():
 		return &p.lanes[pingLane]
 	}
 	return l

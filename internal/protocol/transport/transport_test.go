@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/goleak"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -392,6 +393,30 @@ func TestPingLaneIsConnectedOnlyWhileManyEntriesAreSent(t *testing.T) {
 	})
 	waitUntil(t, func() bool { return first.Send(2, newPing(3)) && first.Stats()[pingLane].ConnectionCount == 0 })
 	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}
+
+func TestPingUsesControlLaneOnceEntriesAreAcknowledged(t *testing.T) {
+	first, second := newPair(t, nil)
+	second.onReceive = func(*peerpb.Message) {}
+	first.start(1)
+	second.start(2)
+	sent := newAppend(make([]byte, 8<<20))
+	sent.Replica.ShardId, sent.Replica.Raft.Entries[0].Index = 7, 10
+	require.True(t, first.Send(2, sent))
+	choosePingLane := func() laneKind { return first.getPeer(2).chooseLane(newPing(1), 0).kind }
+	waitUntil(t, func() bool { return choosePingLane() == pingLane })
+	for _, test := range []struct {
+		shardID, index uint64
+		isRejected     bool
+		expected       laneKind
+	}{{7, 9, false, pingLane}, {8, 10, false, pingLane}, {7, 10, true, pingLane}, {7, 10, false, controlLane}} {
+		response := &peerpb.Raft{Type: int32(raftpb.MsgAppResp), Index: test.index, Reject: test.isRejected}
+		waitUntil(t, func() bool {
+			return second.Send(1, &peerpb.Message{Replica: &peerpb.ReplicaMessage{ShardId: test.shardID, Raft: response}})
+		})
+		first.receiveMessage(t)
+		require.Equal(t, test.expected, choosePingLane(), "%+v", test)
+	}
 }
 
 func TestBothEndsShareOneConnectionAndLoseNothing(t *testing.T) {
