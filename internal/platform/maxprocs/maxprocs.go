@@ -2,7 +2,7 @@
 //
 // While a processor is idle, each goroutine that becomes runnable wakes another thread. That
 // costs more than most of a node's tasks, and moves their data between caches. On one
-// processor, a round's tasks run in turn on one thread. See journal/processor-count.md.
+// processor, a round's tasks run in turn on one thread. See journal/rounds.md.
 package maxprocs
 
 import (
