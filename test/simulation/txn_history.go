@@ -89,7 +89,7 @@ func (o *TxnOperation) findVersion(records map[string]*pb.Record, source string)
 func (h *TxnHistory) waitUntilResolved() {
 	if len(h.operations) > 0 {
 		h.cluster.WaitUntil("no lock or decision remains", func() bool {
-			return !slices.ContainsFunc(h.cluster.Machines, func(m *Machine) bool { return m.Node().GetTxnStats().ByteCount > 0 })
+			return !slices.ContainsFunc(h.cluster.Machines, func(m *Machine) bool { return !m.IsRunning() || m.Node().GetTxnStats().ByteCount > 0 })
 		})
 	}
 }
