@@ -32,3 +32,16 @@ Peers use the close that an idle connection already had, which loses no message.
 ## OPS-11: compression and keepalives
 
 A node reads gRPC messages itself, to charge them before they are allocated. A compressed one is therefore decompressed twice: once to measure it, and once into memory that has been charged. Responses stay uncompressed, because gRPC's compressed copy would escape the accounting of unsent bytes.
+
+## The manifests
+
+| Question | Options | Choice |
+|---|---|---|
+| Zones | A StatefulSet for each zone knows its label, but one `kubectl apply` would restart a pod of each at once, and no disruption budget limits a rollout | One StatefulSet, with the pod's zone label. An init container fails without that label, because an empty `--zone` would silently ignore zones |
+| OPS-6: a new pod's `/dev/shm` is empty | Keeping the detector on the data volume would restore it together with an old disk, which it exists to notice | A directory in the host's `/dev/shm`. With the mount removed from the manifest, `TestStatefulSet` gets no write in a minute while a zone is down |
+| Start-up | `OrderedReady` waits for the first pod, which has no majority | `Parallel` |
+| `--dead-node-timeout` | At 30 s, a slow image pull would start a rebuild of the whole node | 3 minutes; not measured |
+
+What was run, without a container engine: kube-apiserver, the controllers and the scheduler of 1.34.3 accepted the manifests with strict validation, spread six pods over three zones of unequal size, and refused a second eviction. BuildKit's parser and linter accepted the Dockerfile, and its build command was run. `TestStatefulSet` covers `init`, a rolling update under writes, a zone outage, a cold start on new addresses and a new pod.
+
+What was not: the image's build, a kubelet (so the init container, the volumes' permissions and the probes' timing), cluster DNS, and a rollout by the StatefulSet controller.
