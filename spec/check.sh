@@ -62,6 +62,13 @@ expect_violation DELETE_BEFORE_SYNC no_lost_replica
 expect_violation REBUILD_ONE_GENERATION lineage_ends
 expect_violation ABANDON_ONE_GENERATION lineage_ends
 
+verify_model merge.pml
+expect_violation COMMIT_WITHOUT_CLAIM merge_ends
+expect_violation RELEASE_ON_TIMER merge_ends
+expect_violation ABORT_KEEPS_GENERATION merge_ends
+expect_violation BUILD_FROM_ONE_FREEZE 'one_writable_owner|no_lost_write'
+expect_violation RETIRE_AFTER_ONE_CHILD merge_ends
+
 verify_model transactions.pml
 expect_violation ABORT_NOT_LOGGED 'whole_reads|whole_backups'
 expect_violation ABORT_FORGOTTEN_EARLY 'whole_reads|whole_backups'

@@ -61,6 +61,20 @@ func (h replicaHost) AllocateSplit(
 	h.directory.AllocateSplit(parent, term, childCount, automatic, done)
 }
 
+func (h replicaHost) SendMerge(to ids.NodeID, record *pb.Split) {
+	if to == h.shared.NodeID {
+		h.replicas.deliverMerge(record)
+	} else {
+		h.sendWithEpoch(to, &peerpb.Message{Merge: record})
+	}
+}
+
+func (h replicaHost) GetGeneration(key []byte) uint64 {
+	return h.routes.Lookup(key).GetShard().GetGeneration()
+}
+
+func (h replicaHost) GetReplica(shard ids.ShardID) *replica.Replica { return h.replicas.get(shard) }
+
 func (h replicaHost) RecordVerification(id uint64, verification *pb.Verification) {
 	h.verifications.record(id, verification)
 }

@@ -25,7 +25,7 @@ import (
 //
 // A restart opens only the ACTIVE and FROZEN stores. A frozen replica replays its
 // cutover, which starts its pending children, and those that are frozen do the
-// same. A lineage is so rebuilt oldest first.
+// same. A lineage is so rebuilt oldest first. The child of a merge is never pending; see merges.go.
 
 func isTombstone(record *statepb.Catalog) bool {
 	return record.State == statepb.Catalog_STATE_RETIRED || record.State == statepb.Catalog_STATE_REMOVED
@@ -65,17 +65,21 @@ func retainTombstoneLogs(records *catalog.Catalog) {
 	}
 }
 
+func setFrozen(batch *catalog.Batch, shard ids.ShardID) {
+	if batch.Get(shard).IsPending() {
+		setState(batch, shard, statepb.Catalog_STATE_PENDING_FROZEN)
+	} else {
+		setState(batch, shard, statepb.Catalog_STATE_FROZEN)
+	}
+}
+
 // CreateChildren implements replica.LifeCycle.
 func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, commit *statepb.SplitCommit, cutover ids.EntryID, durable func()) []bool {
 	needed := make([]bool, len(children))
 	s.mu.Lock()
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(durable) }, func(batch *catalog.Batch) {
 		parentRecord := batch.Get(parent)
-		if parentRecord.IsPending() {
-			setState(batch, parent, statepb.Catalog_STATE_PENDING_FROZEN)
-		} else {
-			setState(batch, parent, statepb.Catalog_STATE_FROZEN)
-		}
+		setFrozen(batch, parent)
 		for index, child := range children {
 			if batch.Get(child.ShardID()) == nil {
 				batch.Create(&statepb.Catalog{
@@ -142,7 +146,7 @@ func (s *replicaSet) startCreatedReplica(previous *statepb.Catalog, options repl
 // Retire implements replica.LifeCycle. A frozen child stays pending until its own
 // children let it retire, so an ancestor outlasts its pending descendants at any depth.
 func (s *replicaSet) Retire(parent *replica.Replica) {
-	if s.isNeededByChild(parent.ShardID()) || s.isNeededForRecovery(s.shared.Catalog.Get(parent.ShardID())) {
+	if s.isNeededByChild(parent.ShardID()) || s.isNeededByMerge(parent) || s.isNeededForRecovery(s.shared.Catalog.Get(parent.ShardID())) {
 		return
 	}
 	s.recordMissedCutoverEpoch(parent)
@@ -207,6 +211,7 @@ func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bo
 		return false
 	}
 	delete(s.running, shard)
+	delete(s.mergeParents, shard)
 	s.sorted, s.changing[shard] = nil, true
 	endTask := s.beginTaskLocked()
 	r.Close(true, func() {

@@ -304,6 +304,8 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 			n.answerWatchQuery(from, message.WatchQuery)
 		case message.WatchReply != nil:
 			n.watches.ReceiveReply(message.WatchReply.CloneVT()) // A watcher must not retain the frame.
+		case message.Merge != nil:
+			n.replicas.deliverMerge(message.Merge.CloneVT())
 		case message.Ping != nil:
 			n.shared.Peers.Receive(from, message.Ping)
 		case message.Snapshot != nil:

@@ -26,7 +26,7 @@ func (n *Node) removeOrphans(opened []replica.Options) error {
 		children := record.ListChildIDs()
 		hasRecord := func(child ids.ShardID) bool { return records.Get(child) != nil }
 		// Once a child has a record, the parent resumes no staging.
-		if reshard.IsRunning(record) && !slices.ContainsFunc(children, hasRecord) {
+		if reshard.IsRunning(record) && !record.IsMerge() && !slices.ContainsFunc(children, hasRecord) {
 			claimed[layout.Split(ids.SplitID(record.Id))] = true
 			for _, child := range children {
 				claimed[layout.Store(catalog.NameStore(child, 0))] = true

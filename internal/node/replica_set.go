@@ -42,6 +42,8 @@ type replicaSet struct {
 	damageReports   map[ids.ShardID]*damageReport
 	inspectionCount int
 	failureSurveys  map[ids.ShardID]*failureSurvey
+	// mergeParents are frozen and flushed, and wait for the other parent or for a retry.
+	mergeParents map[ids.ShardID]*mergeParent
 	// taskCount counts the work on stores that close must wait for.
 	taskCount int
 	onClosed  func()
@@ -52,7 +54,7 @@ func newReplicaSet(n *Node) *replicaSet {
 	return &replicaSet{
 		node: n, shared: n.shared, running: make(map[ids.ShardID]*replica.Replica),
 		changing: make(map[ids.ShardID]bool), damageReports: make(map[ids.ShardID]*damageReport),
-		failureSurveys: make(map[ids.ShardID]*failureSurvey),
+		failureSurveys: make(map[ids.ShardID]*failureSurvey), mergeParents: make(map[ids.ShardID]*mergeParent),
 	}
 }
 

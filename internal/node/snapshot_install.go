@@ -82,6 +82,9 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}
 	}
+	if s.willMergeIntoLocked(shard, id) {
+		return fmt.Errorf("node %d will create the replica from the two parents of its merge", s.shared.NodeID)
+	}
 	s.postponeReinstatementLocked(offer)
 	return nil
 }

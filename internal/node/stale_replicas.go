@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/recovery"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 // removeStaleReplicas destroys the replicas that collector finds, and attends to the damaged ones.
@@ -24,7 +25,10 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 		case r != nil && uint64(r.ID()) != candidate.Record.ReplicaId: // It has started since the record was read.
 			continue
 		case r != nil:
-			candidate.Applied = r.View().Shard
+			view := r.View()
+			if candidate.Applied = view.Shard; view.IsFrozen {
+				candidate.Inherited = reshard.DescribeAsInherited(view.Shard, view.Split)
+			}
 		case candidate.Record.State == statepb.Catalog_STATE_DAMAGED:
 			damagedCount++
 			s.announceCorruption(candidate.Record)
@@ -63,7 +67,7 @@ func (s *replicaSet) isNeededForRecovery(record *statepb.Catalog) bool {
 		switch successor := route.Shard; {
 		case !isAncestor(record.Shard, successor) || s.shared.Catalog.Get(successor.ShardID()) != nil:
 			return false
-		case successor.FindReplica(ids.ReplicaID(record.ReplicaId)).NodeID() == s.shared.NodeID:
+		case successor.FindReplicaOnNode(s.shared.NodeID) != nil: // A merge changes the replica IDs of its right parent.
 			return !raftgroup.HasQuorum(successor, isUp)
 		default:
 			return s.isFenced(record) && recovery.IsSoleVoter(successor, successor.Replicas[0].ReplicaID())

@@ -26,6 +26,7 @@ const (
 type Report struct {
 	WriteCount, ReadCount                  int
 	CompletedSplitCount, AbortedSplitCount int
+	CompletedMergeCount, AbortedMergeCount int
 	// VerificationCount is the number of replicas that compared children with their parent.
 	VerificationCount int
 	BackupCount       int
@@ -70,11 +71,15 @@ func (c *Cluster) Check() Report {
 	c.RunFor(0)
 
 	for _, split := range summary.splits {
+		completedCount, abortedCount := &report.CompletedSplitCount, &report.AbortedSplitCount
+		if split.IsMerge() {
+			completedCount, abortedCount = &report.CompletedMergeCount, &report.AbortedMergeCount
+		}
 		switch split.State {
 		case pb.Split_STATE_COMPLETED:
-			report.CompletedSplitCount++
+			*completedCount++
 		case pb.Split_STATE_ABORTED:
-			report.AbortedSplitCount++
+			*abortedCount++
 		}
 	}
 	report.VerificationCount, report.BackupCount = len(c.verified), len(c.backups)

@@ -145,10 +145,34 @@ type logSummary struct {
 	owners map[string][]ids.ShardID
 	// splits holds every split that began, in its latest state.
 	splits map[ids.SplitID]*pb.Split
+	// claims holds the same for the right parents of merges.
+	claims map[ids.SplitID]*pb.Split
+}
+
+func newLogSummary() logSummary {
+	return logSummary{owners: map[string][]ids.ShardID{}, splits: map[ids.SplitID]*pb.Split{}, claims: map[ids.SplitID]*pb.Split{}}
+}
+
+// findRecord returns the shard's own record of a split or merge, or nil.
+func (s logSummary) findRecord(shardID ids.ShardID, id uint64) *pb.Split {
+	if claim := s.claims[ids.SplitID(id)]; claim.HasRightParent(shardID) {
+		return claim
+	}
+	return s.splits[ids.SplitID(id)]
+}
+
+// checkMerges requires that both parents of each merge have frozen, or neither.
+func (m *monitor) checkMerges(summary logSummary) {
+	for _, id := range slices.Sorted(maps.Keys(summary.splits)) {
+		record, claim := summary.splits[id], summary.claims[id]
+		if record.IsMerge() && (record.State == pb.Split_STATE_COMPLETED) != (claim.GetState() == pb.Split_STATE_COMPLETED) {
+			m.cluster.Failf("the parents of merge %d disagree: {%v} and {%v}", id, record, claim)
+		}
+	}
 }
 
 func (m *monitor) summarizeLogs() logSummary {
-	summary := logSummary{owners: map[string][]ids.ShardID{}, splits: map[ids.SplitID]*pb.Split{}}
+	summary := newLogSummary()
 	for _, shardID := range slices.Sorted(maps.Keys(m.shards)) {
 		committed := m.shards[shardID].committed
 		for _, index := range slices.Sorted(maps.Keys(committed)) {
@@ -180,13 +204,17 @@ func (m *monitor) summarizeEntry(summary logSummary, shardID ids.ShardID, logged
 	control := &statepb.Control{}
 	m.cluster.requireNoError(control.UnmarshalVT(entry.Control), "decode control")
 	if begin := control.GetSplitBegin(); begin != nil {
-		begin.State = pb.Split_STATE_RUNNING
-		summary.splits[ids.SplitID(begin.Id)] = begin
+		if begin.State = pb.Split_STATE_RUNNING; begin.HasRightParent(shardID) {
+			summary.claims[ids.SplitID(begin.Id)] = begin
+		} else {
+			summary.splits[ids.SplitID(begin.Id)] = begin
+		}
 	}
-	if ended := summary.splits[ids.SplitID(control.GetSplitAbort().GetSplitId())]; ended != nil {
+	if ended := summary.findRecord(shardID, control.GetSplitAbort().GetSplitId()); ended.HasParent(shardID) &&
+		control.GetSplitAbort().IsRelease == ended.HasRightParent(shardID) {
 		ended.State = pb.Split_STATE_ABORTED
 	}
-	ended := summary.splits[ids.SplitID(control.GetSplitCommit().GetSplitId())]
+	ended := summary.findRecord(shardID, control.GetSplitCommit().GetSplitId())
 	if isCutover = ended.GetState() == pb.Split_STATE_RUNNING; isCutover {
 		ended.State = pb.Split_STATE_COMPLETED
 	}
@@ -197,11 +225,12 @@ func (m *monitor) summarizeEntry(summary logSummary, shardID ids.ShardID, logged
 // write took effect in exactly one log, and in version order a partition's
 // owner changed only from a shard to one of its descendants.
 func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
-	parents := map[ids.ShardID]ids.ShardID{}
+	m.checkMerges(summary)
+	creations := map[ids.ShardID]*pb.Split{}
 	for _, split := range summary.splits {
 		if split.State == pb.Split_STATE_COMPLETED {
 			for _, child := range split.ListChildIDs() {
-				parents[child] = ids.ShardID(split.ParentId)
+				creations[child] = split
 			}
 		}
 	}
@@ -221,7 +250,10 @@ func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
 		partition, owner := string(keys.Partition(marker.Key)), summary.owners[string(marker.Key)][0]
 		ancestor := owner
 		for ancestor != 0 && ancestor != lastOwners[partition] {
-			ancestor = parents[ancestor]
+			creation := creations[ancestor]
+			if ancestor = ids.ShardID(creation.GetParentId()); creation.IsMerge() && partition >= string(creation.Key) {
+				ancestor = ids.ShardID(creation.Parents[1].Id)
+			}
 		}
 		if ancestor != lastOwners[partition] {
 			m.cluster.Failf("shard %d wrote {%v} after shard %d had owned the partition", owner, marker, lastOwners[partition])

@@ -126,6 +126,26 @@ func (c *Cluster) Split(key string, cut pb.Cut) (split *pb.Split) {
 	return split
 }
 
+// NewMergeCommand returns a command to merge the shard that begins at boundary with the one before, or nil if there is no such pair.
+func (c *Cluster) NewMergeCommand(boundary string) *peerpb.Command {
+	routes := c.Routes().List(keys.Range{End: keys.Successor([]byte(boundary))})
+	if len(routes) < 2 || string(routes[len(routes)-1].Shard.Start) != boundary {
+		return nil
+	}
+	left, right := routes[len(routes)-2].Shard, routes[len(routes)-1].Shard
+	return &peerpb.Command{ShardId: left.Id, Action: &peerpb.Command_Merge{Merge: &peerpb.Merge{RightShardId: right.Id}}}
+}
+
+// Merge runs the cluster until a merge at boundary has begun.
+func (c *Cluster) Merge(boundary string) (merge *pb.Split) {
+	c.waitForSuccess("the merge begins", func() error {
+		result, err := c.ExecuteCommand(c.NewMergeCommand(boundary))
+		merge = result.GetSplit().GetSplit()
+		return err
+	})
+	return merge
+}
+
 // SetAutomation turns automatic splits, placement and repair on or off.
 func (c *Cluster) SetAutomation(isOn bool) {
 	c.waitForSuccess("automation is set", func() error {

@@ -21,7 +21,7 @@ type loggedChange struct {
 
 // listChanges returns the changes of each partition of within, in the order of its lineage.
 func (m *monitor) listChanges(within keys.Range) map[string][]loggedChange {
-	changes, summary := map[string][]loggedChange{}, logSummary{owners: map[string][]ids.ShardID{}, splits: map[ids.SplitID]*pb.Split{}}
+	changes, summary := map[string][]loggedChange{}, newLogSummary()
 	for _, shardID := range slices.Sorted(maps.Keys(m.shards)) {
 		committed := m.shards[shardID].committed
 		for _, index := range slices.Sorted(maps.Keys(committed)) {

@@ -238,7 +238,7 @@ func (Split_State) EnumDescriptor() ([]byte, []int) {
 	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// Split is the replicated record of one attempt to split a shard.
+// Split is the replicated record of one attempt to split a shard, or to merge two.
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -262,15 +262,17 @@ type Split struct {
 	EndTimeMicros      int64       `protobuf:"varint,16,opt,name=end_time_micros,json=endTimeMicros,proto3" json:"end_time_micros,omitempty"`
 	// The nodes that held the parent, and so hold the children at first.
 	NodeIds []uint64 `protobuf:"varint,17,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// The children replace the parents. Both are in key order, and a split has one
-	// parent. Both are empty in a split that began below cluster version 2.
+	// The children replace the parents. Both are in key order, and a split has one parent. A merge has two, one
+	// child, and no right_id; its key is the boundary that it removes. Both are empty in a split that began below cluster version 2.
 	Parents  []*Split_Parent `protobuf:"bytes,18,rep,name=parents,proto3" json:"parents,omitempty"`
 	Children []*Split_Child  `protobuf:"bytes,19,rep,name=children,proto3" json:"children,omitempty"`
 	// Only in the record of a split that has not begun, and so in no shard's log:
 	// the one term of the parent in which it can begin, or zero if that is unknown.
 	AllocationTerm uint64 `protobuf:"varint,20,opt,name=allocation_term,json=allocationTerm,proto3" json:"allocation_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a merge: the index after which the child's log begins, above all entries of both parents.
+	ChildIndex    uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -439,6 +441,13 @@ func (x *Split) GetChildren() []*Split_Child {
 func (x *Split) GetAllocationTerm() uint64 {
 	if x != nil {
 		return x.AllocationTerm
+	}
+	return 0
+}
+
+func (x *Split) GetChildIndex() uint64 {
+	if x != nil {
+		return x.ChildIndex
 	}
 	return 0
 }
@@ -1420,9 +1429,11 @@ func (x *Verification) GetRecordCount() uint64 {
 }
 
 type Split_Parent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Only in a merge.
+	Shard         *Shard `protobuf:"bytes,190,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,6 +1480,13 @@ func (x *Split_Parent) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Split_Parent) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
 }
 
 type Split_Child struct {
@@ -1538,7 +1556,7 @@ var File_api_splitkv_v1_shard_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/shard.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xa7\a\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xf3\a\n" +
 	"\x05Split\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x04R\bparentId\x12+\n" +
@@ -1561,12 +1579,15 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\bnode_ids\x18\x11 \x03(\x04R\anodeIds\x122\n" +
 	"\aparents\x18\x12 \x03(\v2\x18.splitkv.v1.Split.ParentR\aparents\x123\n" +
 	"\bchildren\x18\x13 \x03(\v2\x17.splitkv.v1.Split.ChildR\bchildren\x12'\n" +
-	"\x0fallocation_term\x18\x14 \x01(\x04R\x0eallocationTerm\x1a8\n" +
+	"\x0fallocation_term\x18\x14 \x01(\x04R\x0eallocationTerm\x12 \n" +
+	"\vchild_index\x18\xbe\x01 \x01(\x04R\n" +
+	"childIndex\x1ab\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x1aL\n" +
+	"generation\x12(\n" +
+	"\x05shard\x18\xbe\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x1aL\n" +
 	"\x05Child\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x1d\n" +
@@ -1725,6 +1746,7 @@ var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(*Split_Parent)(nil),       // 15: splitkv.v1.Split.Parent
 	(*Split_Child)(nil),        // 16: splitkv.v1.Split.Child
 	(*Route)(nil),              // 17: splitkv.v1.Route
+	(*Shard)(nil),              // 18: splitkv.v1.Shard
 }
 var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Split.cut:type_name -> splitkv.v1.Cut
@@ -1742,11 +1764,12 @@ var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	5,  // 12: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
 	0,  // 13: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
 	4,  // 14: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 15: splitkv.v1.Split.Parent.shard:type_name -> splitkv.v1.Shard
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_shard_proto_init() }

@@ -34,6 +34,19 @@ func (s *Split) ListChildIDs() (childIDs []ids.ShardID) {
 	return childIDs
 }
 
+// IsMerge accepts a nil record.
+func (s *Split) IsMerge() bool { return len(s.GetParents()) == 2 }
+
+// HasParent reports whether the children of s replace shard id.
+func (s *Split) HasParent(id ids.ShardID) bool {
+	return s.GetParentId() == uint64(id) || s.HasRightParent(id)
+}
+
+// HasRightParent reports whether s is a merge whose outcome shard id follows, and does not decide.
+func (s *Split) HasRightParent(id ids.ShardID) bool {
+	return s.IsMerge() && s.Parents[1].Id == uint64(id)
+}
+
 // ListKeys returns the first key of each child but the first.
 func (s *Split) ListKeys() (splitKeys [][]byte) {
 	if len(s.Children) == 0 {

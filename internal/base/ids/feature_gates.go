@@ -59,6 +59,9 @@ const (
 
 	// FeaturePrefixRestore allows the fences of a restore. The links that it checks belong to FeatureTransactions.
 	FeaturePrefixRestore = Feature(ClusterVersion3)
+
+	// FeatureMerge allows a split's record to have two parents.
+	FeatureMerge = Feature(DevelopmentClusterVersion)
 )
 
 // Allows reports whether a cluster at version v may use feature.

@@ -66,6 +66,9 @@ func listNewVoters(previous, shard *pb.Shard) []*pb.Replica {
 }
 
 func (l *leader) recordSplitEvent(split *pb.Split) {
+	if split.IsMerge() {
+		return
+	}
 	childIDs := split.ListChildIDs()
 	action := placement.Action{Kind: placement.SplitShard, Shard: ids.ShardID(split.ParentId), PartCount: len(childIDs)}
 	if split.Automatic {

@@ -101,7 +101,9 @@ func (l *leader) handleReports(reports []*directorypb.Report, reply *directorypb
 		}
 		isUrgent := report.Node != nil || placement.IsNodeSaturated(report.Load)
 		for _, status := range report.Shards {
-			l.splits.record(status.Split)
+			if !status.Split.HasRightParent(status.Route.GetShard().ShardID()) { // Its record has the indexes of another log.
+				l.splits.record(status.Split)
+			}
 			isUrgent = l.shards.recordStatus(report, status) || placement.IsShardSaturated(status.Load) || isUrgent
 		}
 		if isUrgent {

@@ -23,6 +23,8 @@ type Replica struct {
 	Record *statepb.Catalog
 	// Applied is the descriptor that it has applied, or nil if it is damaged.
 	Applied *pb.Shard
+	// Inherited, if set, is the descriptor with the replica IDs that the children have.
+	Inherited *pb.Shard
 	// IsRemovalConfirmed means that a leader's reply has passed ConfirmsRemoval.
 	IsRemovalConfirmed bool
 }
@@ -71,14 +73,17 @@ func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []R
 // maySpareSnapshot reports whether parent may yet build a child that is not among the node's replicas,
 // or lead another member to its cutover. One that is damaged, or that no child lists, does neither.
 func (c *Collector) maySpareSnapshot(parent Replica, replicas []Replica) bool {
-	shard := parent.Record.Shard
-	if parent.Applied == nil || IsAbsentFromSuccessors(c.Routes, shard, ids.ReplicaID(parent.Record.ReplicaId), c.Self) {
+	shard, id := parent.Record.Shard, ids.ReplicaID(parent.Record.ReplicaId)
+	if member := parent.Inherited.FindReplicaOnNode(c.Self); member != nil {
+		shard, id = parent.Inherited, member.ReplicaID()
+	}
+	if parent.Applied == nil || IsAbsentFromSuccessors(c.Routes, shard, id, c.Self) {
 		return false
 	}
 	for _, route := range c.Routes.List(shard.Range()) {
 		isRunning := slices.ContainsFunc(replicas, func(r Replica) bool { return r.Applied.GetId() == route.Shard.Id })
 		for _, member := range route.Shard.Replicas {
-			if member.ReplicaId == parent.Record.ReplicaId && !isRunning ||
+			if member.ReplicaID() == id && !isRunning ||
 				member.NodeID() != c.Self && shard.FindReplica(member.ReplicaID()).NodeID() == member.NodeID() {
 				return true
 			}
@@ -137,8 +142,9 @@ func (c *Collector) hasEstablishedSuccessors(shard *pb.Shard) bool {
 }
 
 // IsAbsentFromSuccessors reports whether newer shards own all of shard's keys, and none lists replica id on node.
+// Until a successor is known to exist on a majority, any ID counts, because a merge changes those of its right parent.
 func IsAbsentFromSuccessors(routes *routing.Table, shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool {
 	return routes.IsSuperseded(shard) && !slices.ContainsFunc(routes.List(shard.Range()), func(route *pb.Route) bool {
-		return route.Shard.FindReplica(id).NodeID() == node
+		return route.Shard.FindReplica(id).NodeID() == node || route.Term == 0 && route.Shard.FindReplicaOnNode(node) != nil
 	})
 }

@@ -190,7 +190,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -232,6 +232,8 @@ type Message struct {
 	IsReceiverRetired bool `protobuf:"varint,150,opt,name=is_receiver_retired,json=isReceiverRetired,proto3" json:"is_receiver_retired,omitempty"`
 	// With replica or a ping: the sender does not know yet whether it was retired while it did not run.
 	IsSenderUnconfirmed bool `protobuf:"varint,151,opt,name=is_sender_unconfirmed,json=isSenderUnconfirmed,proto3" json:"is_sender_unconfirmed,omitempty"`
+	// The applied record of a merge's left parent, for the right one.
+	Merge *v1.Split `protobuf:"bytes,190,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Request lane: never duplicated.
 	Forward      *Forward      `protobuf:"bytes,3,opt,name=forward,proto3" json:"forward,omitempty"`
 	ForwardReply *ForwardReply `protobuf:"bytes,4,opt,name=forward_reply,json=forwardReply,proto3" json:"forward_reply,omitempty"`
@@ -434,6 +436,13 @@ func (x *Message) GetIsSenderUnconfirmed() bool {
 		return x.IsSenderUnconfirmed
 	}
 	return false
+}
+
+func (x *Message) GetMerge() *v1.Split {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
 }
 
 func (x *Message) GetForward() *Forward {
@@ -2612,6 +2621,7 @@ type Command struct {
 	//	*Command_ChecksumId
 	//	*Command_AutomaticSplitPartCount
 	//	*Command_SetCopyRate
+	//	*Command_Merge
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2733,6 +2743,15 @@ func (x *Command) GetSetCopyRate() *v1.SetCopyRateRequest {
 	return nil
 }
 
+func (x *Command) GetMerge() *Merge {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Merge); ok {
+			return x.Merge
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -2769,6 +2788,10 @@ type Command_SetCopyRate struct {
 	SetCopyRate *v1.SetCopyRateRequest `protobuf:"bytes,12,opt,name=set_copy_rate,json=setCopyRate,proto3,oneof"`
 }
 
+type Command_Merge struct {
+	Merge *Merge `protobuf:"bytes,190,opt,name=merge,proto3,oneof"`
+}
+
 func (*Command_GetStatus) isCommand_Action() {}
 
 func (*Command_Split) isCommand_Action() {}
@@ -2785,6 +2808,61 @@ func (*Command_AutomaticSplitPartCount) isCommand_Action() {}
 
 func (*Command_SetCopyRate) isCommand_Action() {}
 
+func (*Command_Merge) isCommand_Action() {}
+
+// Merge begins the merge of the command's shard with the next one, which must be on the same nodes.
+type Merge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RightShardId  uint64                 `protobuf:"varint,1,opt,name=right_shard_id,json=rightShardId,proto3" json:"right_shard_id,omitempty"`
+	Automatic     bool                   `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Merge) GetRightShardId() uint64 {
+	if x != nil {
+		return x.RightShardId
+	}
+	return 0
+}
+
+func (x *Merge) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
 type GetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2793,7 +2871,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2883,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2896,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -2843,7 +2921,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2933,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2946,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2934,7 +3012,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3024,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3037,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -3026,7 +3104,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3116,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3129,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -3165,7 +3243,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3255,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3268,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -3286,7 +3364,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3376,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3389,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -3359,7 +3437,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3449,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3462,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -3413,7 +3491,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3503,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3516,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -3472,7 +3550,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3562,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3575,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -3530,7 +3608,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3620,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3633,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -3632,7 +3710,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3722,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3735,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3685,7 +3763,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xc4\v\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a$internal/protocol/peerpb/watch.proto\"\xee\v\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -3712,7 +3790,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bfragment\x18\x8c\x01 \x01(\v2\x19.splitkv.peer.v1.FragmentR\bfragment\x12F\n" +
 	"\x0efragment_reply\x18\x8d\x01 \x01(\v2\x1e.splitkv.peer.v1.FragmentReplyR\rfragmentReply\x12/\n" +
 	"\x13is_receiver_retired\x18\x96\x01 \x01(\bR\x11isReceiverRetired\x123\n" +
-	"\x15is_sender_unconfirmed\x18\x97\x01 \x01(\bR\x13isSenderUnconfirmed\x122\n" +
+	"\x15is_sender_unconfirmed\x18\x97\x01 \x01(\bR\x13isSenderUnconfirmed\x12(\n" +
+	"\x05merge\x18\xbe\x01 \x01(\v2\x11.splitkv.v1.SplitR\x05merge\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\vwatch_query\x18F \x01(\v2\x1b.splitkv.peer.v1.WatchQueryR\n" +
@@ -3921,7 +4000,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fForwardProbe\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd8\x03\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x89\x04\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +
@@ -3933,8 +4012,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vchecksum_id\x18\a \x01(\x04H\x00R\n" +
 	"checksumId\x12=\n" +
 	"\x1aautomatic_split_part_count\x18\x0f \x01(\rH\x00R\x17automaticSplitPartCount\x12D\n" +
-	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\b\n" +
-	"\x06action\"\v\n" +
+	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRate\x12/\n" +
+	"\x05merge\x18\xbe\x01 \x01(\v2\x16.splitkv.peer.v1.MergeH\x00R\x05mergeB\b\n" +
+	"\x06action\"K\n" +
+	"\x05Merge\x12$\n" +
+	"\x0eright_shard_id\x18\x01 \x01(\x04R\frightShardId\x12\x1c\n" +
+	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"\v\n" +
 	"\tGetStatus\"\xed\x01\n" +
 	"\x04Move\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
@@ -4045,7 +4128,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(SnapshotPace)(0),             // 0: splitkv.peer.v1.SnapshotPace
 	(Absence_Reason)(0),           // 1: splitkv.peer.v1.Absence.Reason
@@ -4078,27 +4161,29 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*ForwardReply)(nil),          // 28: splitkv.peer.v1.ForwardReply
 	(*ForwardProbe)(nil),          // 29: splitkv.peer.v1.ForwardProbe
 	(*Command)(nil),               // 30: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 31: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 32: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 33: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 34: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 35: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 36: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 37: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 38: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 39: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 40: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 41: splitkv.peer.v1.TxnCommit
-	(*WatchQuery)(nil),            // 42: splitkv.peer.v1.WatchQuery
-	(*WatchReply)(nil),            // 43: splitkv.peer.v1.WatchReply
-	(*v1.SplitProgress)(nil),      // 44: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 45: splitkv.v1.Shard
-	(*v1.Response)(nil),           // 46: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 47: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 48: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 49: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 50: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 51: splitkv.v1.GetNodeResponse
+	(*Merge)(nil),                 // 31: splitkv.peer.v1.Merge
+	(*GetStatus)(nil),             // 32: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 33: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 34: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 35: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 36: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 37: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 38: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 39: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 40: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 41: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 42: splitkv.peer.v1.TxnCommit
+	(*v1.Split)(nil),              // 43: splitkv.v1.Split
+	(*WatchQuery)(nil),            // 44: splitkv.peer.v1.WatchQuery
+	(*WatchReply)(nil),            // 45: splitkv.peer.v1.WatchReply
+	(*v1.SplitProgress)(nil),      // 46: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 47: splitkv.v1.Shard
+	(*v1.Response)(nil),           // 48: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 49: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 50: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 51: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 52: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 53: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	6,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -4107,64 +4192,66 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	24, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
 	21, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
 	21, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	40, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	41, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
 	4,  // 7: splitkv.peer.v1.Message.fragment:type_name -> splitkv.peer.v1.Fragment
 	5,  // 8: splitkv.peer.v1.Message.fragment_reply:type_name -> splitkv.peer.v1.FragmentReply
-	27, // 9: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	28, // 10: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	42, // 11: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
-	43, // 12: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
-	34, // 13: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	3,  // 14: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	15, // 15: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	18, // 16: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	19, // 17: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	20, // 18: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	23, // 19: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	36, // 20: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	22, // 21: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	14, // 22: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	12, // 23: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
-	13, // 24: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
-	11, // 25: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
-	10, // 26: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	9,  // 27: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
-	17, // 28: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	16, // 29: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	44, // 30: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	45, // 31: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	45, // 32: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	45, // 33: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	1,  // 34: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	25, // 35: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	26, // 36: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	30, // 37: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	29, // 38: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	46, // 39: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	33, // 40: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	29, // 41: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	31, // 42: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	47, // 43: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	32, // 44: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	48, // 45: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	49, // 46: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	50, // 47: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	51, // 48: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	35, // 49: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	38, // 50: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	38, // 51: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	39, // 52: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	0,  // 53: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
-	45, // 54: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	37, // 55: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	2,  // 56: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	49, // 57: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	41, // 58: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	43, // 9: splitkv.peer.v1.Message.merge:type_name -> splitkv.v1.Split
+	27, // 10: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	28, // 11: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	44, // 12: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
+	45, // 13: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
+	35, // 14: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	3,  // 15: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	15, // 16: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	18, // 17: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	19, // 18: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	20, // 19: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	23, // 20: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	37, // 21: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	22, // 22: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	14, // 23: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	12, // 24: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	13, // 25: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	11, // 26: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
+	10, // 27: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	9,  // 28: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
+	17, // 29: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	16, // 30: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	46, // 31: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	47, // 32: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	47, // 33: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	47, // 34: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	1,  // 35: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	25, // 36: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	26, // 37: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	30, // 38: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	29, // 39: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	48, // 40: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	34, // 41: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	29, // 42: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	32, // 43: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	49, // 44: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	33, // 45: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	50, // 46: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	31, // 47: splitkv.peer.v1.Command.merge:type_name -> splitkv.peer.v1.Merge
+	51, // 48: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	52, // 49: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	53, // 50: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	36, // 51: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	39, // 52: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	39, // 53: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	40, // 54: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	0,  // 55: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
+	47, // 56: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	38, // 57: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	2,  // 58: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	51, // 59: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	42, // 60: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -4182,6 +4269,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Command_ChecksumId)(nil),
 		(*Command_AutomaticSplitPartCount)(nil),
 		(*Command_SetCopyRate)(nil),
+		(*Command_Merge)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4189,7 +4277,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

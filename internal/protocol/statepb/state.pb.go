@@ -1039,9 +1039,11 @@ func (x *SplitCommit) GetLeaderReplicaIds() []uint64 {
 }
 
 type SplitAbort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SplitId       uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SplitId uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
+	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only this form ends the claim of a merge's right parent, and it ends nothing else.
+	IsRelease     bool `protobuf:"varint,190,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1090,13 @@ func (x *SplitAbort) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *SplitAbort) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
 }
 
 // Catalog is a node's durable record of its replica of one shard.
@@ -1720,11 +1729,13 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
 	"\x16left_leader_replica_id\x18\x02 \x01(\x04R\x13leftLeaderReplicaId\x125\n" +
 	"\x17right_leader_replica_id\x18\x03 \x01(\x04R\x14rightLeaderReplicaId\x12,\n" +
-	"\x12leader_replica_ids\x18\x04 \x03(\x04R\x10leaderReplicaIds\"?\n" +
+	"\x12leader_replica_ids\x18\x04 \x03(\x04R\x10leaderReplicaIds\"_\n" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb3\x06\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1e\n" +
+	"\n" +
+	"is_release\x18\xbe\x01 \x01(\bR\tisRelease\"\xb3\x06\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +

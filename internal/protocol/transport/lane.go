@@ -40,7 +40,7 @@ const (
 
 func getLaneKind(message *peerpb.Message) laneKind {
 	switch {
-	case message.Replica != nil || message.Ping != nil || message.Capture != nil || message.Fragment != nil || message.FragmentReply != nil:
+	case message.Replica != nil || message.Ping != nil || message.Capture != nil || message.Merge != nil || message.Fragment != nil || message.FragmentReply != nil:
 		return controlLane
 	case message.Forward.GetCommand() != nil || message.ForwardReply.GetResult() != nil:
 		return controlLane // A command may be what ends a flood of requests.

@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
 const (
@@ -66,9 +67,27 @@ func PlanLease(current *statepb.WatchLease, shard keys.Range, requested keys.Ran
 	if isSufficient || len(ranges) == 0 {
 		return nil
 	}
-	next := &statepb.WatchLease{ExpiresAtMicros: int64(now.Add(retention + retention/renewalDivisor))}
-	for _, r := range ranges {
-		next.Ranges = append(next.Ranges, &statepb.WatchLease_Range{Start: r.Start, End: r.End})
+	return &statepb.WatchLease{Ranges: encodeRanges(ranges), ExpiresAtMicros: int64(now.Add(retention + retention/renewalDivisor))}
+}
+
+// MergeLeases returns the lease of a merge's child, whose log begins after index, or nil.
+func MergeLeases(index ids.Index, parents ...*statemachine.Applied) *statepb.WatchLease {
+	var ranges keys.RangeSet
+	var expiry int64
+	for _, parent := range parents {
+		for _, leased := range ListRanges(parent.WatchLease, parent.Shard.Range()) {
+			ranges, expiry = AddRange(ranges, leased), max(expiry, parent.WatchLease.ExpiresAtMicros)
+		}
 	}
-	return next
+	if len(ranges) == 0 {
+		return nil
+	}
+	return &statepb.WatchLease{Ranges: encodeRanges(ranges), SinceIndex: uint64(index), ExpiresAtMicros: expiry}
+}
+
+func encodeRanges(ranges keys.RangeSet) (encoded []*statepb.WatchLease_Range) {
+	for _, r := range ranges {
+		encoded = append(encoded, &statepb.WatchLease_Range{Start: r.Start, End: r.End})
+	}
+	return encoded
 }

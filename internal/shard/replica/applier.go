@@ -47,6 +47,8 @@ type applier struct {
 	sealedRetryBytes int
 	// versions is that of the latest leader, or nil.
 	versions *versioncache.Namespace
+	// mergeParent is set from a merge's commit entry until the store has flushed.
+	mergeParent *MergeParent
 	// sealedIndex is the index of the last seal. A snapshot only moves the store past it.
 	sealedIndex ids.Index
 	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
@@ -111,7 +113,7 @@ func (a *applier) install(store *storage.Store, state *statemachine.State, relea
 		a.publishedTxns.Store(a.txns)
 		a.changes, a.sealedRetryBytes = nil, a.retries.GetSize()
 		store.SetHooks(storage.Hooks{
-			OnDurable:    func(storage.Mark) { a.queue.Post(a.markActive) },
+			OnDurable:    func(storage.Mark) { a.queue.Post(a.handleFlush) },
 			OnCorruption: func(err error) { a.shared.LifeCycle.MarkCorrupt(a.replica, err) },
 			OnExpiredSpan: func(span keys.Span) {
 				a.replica.postToLeader(func(l *leader) { l.sweeper.addScannedSpan(span) }, func() {})
@@ -137,6 +139,11 @@ func (a *applier) startEvaluation(versions *versioncache.Namespace) kv.Base {
 		Txns:  a.txns.CloneTable(),
 		Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone(), RetryPool: a.shared.Budget.Retries,
 	}
+}
+
+func (a *applier) handleFlush() {
+	a.markActive()
+	a.offerForMerge()
 }
 
 // markActive follows a flush. A child's first one frees it from its parent.
@@ -205,6 +212,9 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		if a.mustFlushBeforeCutover() {
 			return errWait
 		}
+		if next.Split.IsMerge() { // The child links the parent's files, which must hold every row.
+			a.flushUnlessSealed()
+		}
 		a.frozenIndex.Store(uint64(id.Index))
 	}
 	if entry.LatestExpiry > a.LatestExpiry {
@@ -224,6 +234,8 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	next.Txns, next.EntryChecksum = a.txns.GetTable(), a.shared.computeStoredChecksum(logged)
 
 	switch a.Applied = next; {
+	case a.Split != previous.Split && a.Split.IsMerge():
+		a.enterMergeState(command.Control)
 	case a.Split != previous.Split:
 		a.enterSplitState(command.Control)
 	case a.Shard != previous.Shard:

@@ -18,7 +18,7 @@ func (g *group) canAcceptAppointment(index ids.Index) bool { return index > g.in
 // once the routes of its children have one.
 func (r *Replica) isProvisional() bool {
 	record := r.applied.Split
-	return record != nil && ids.ShardID(record.ParentId) != r.shardID && r.group.commit == ids.Index(record.EndIndex)
+	return record != nil && !record.HasParent(r.shardID) && r.group.commit == ids.Index(record.EndIndex)
 }
 
 // mayBeCommitEntry reports whether entry holds a SplitCommit, which has no effect after an abort, or does not decode.

@@ -38,6 +38,11 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 				result.Split = response
 				finish(err)
 			})
+		case *peerpb.Command_Merge:
+			l.coordinator.beginMerge(action.Merge, func(response *pb.SplitShardResponse, err error) {
+				result.Split = response
+				finish(err)
+			})
 		case *peerpb.Command_AbortSplitId:
 			l.coordinator.abort(action.AbortSplitId, "aborted by an operator", finish)
 		case *peerpb.Command_SetCopyRate:

@@ -69,7 +69,7 @@ func (a *applier) mustFlushBeforeCutover() bool {
 // has a record already, the replica is replaying a split that has committed,
 // and the child's directory may be in use.
 func (a *applier) startStaging() {
-	if !reshard.IsRunning(a.Split) {
+	if !reshard.IsRunning(a.Split) || a.Split.IsMerge() {
 		return
 	}
 	children := reshard.DescribeChildren(a.Split, a.Shard)

@@ -78,6 +78,12 @@ type Host interface {
 	// SumReservedDiskBytes adds up Replica.GetReservedDiskBytes of all shards but excluded.
 	SumReservedDiskBytes(excluded ids.ShardID) int64
 	AllocateSplit(parent ids.ShardID, term ids.Term, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error))
+	// SendMerge may lose record, which goes to Replica.ReceiveMerge of its right parent on the node, even if that is this one.
+	SendMerge(to ids.NodeID, record *pb.Split)
+	// GetGeneration returns the highest committed generation that the node knows for key.
+	GetGeneration(key []byte) uint64
+	// GetReplica returns nil unless the node runs a replica of shard.
+	GetReplica(shard ids.ShardID) *Replica
 	RecordVerification(id uint64, verification *pb.Verification)
 	// NotifyChange reports that a replica's View has changed, or that its load has become saturated.
 	NotifyChange(previous, next *View)
@@ -93,6 +99,12 @@ type LifeCycle interface {
 	CreateChildren(parent ids.ShardID, children []*pb.Shard, commit *statepb.SplitCommit, cutover ids.EntryID, durable func()) (needed []bool)
 	// StartChild starts a child that CreateChildren created.
 	StartChild(options Options)
+	// FreezeForMerge records that parent has applied the commit entry of a merge.
+	FreezeForMerge(parent ids.ShardID)
+	// OfferMergeParent follows FreezeForMerge. The node builds and starts the child once it has both parents.
+	OfferMergeParent(parent *MergeParent)
+	// HasCreated reports whether the node has a durable record of shard.
+	HasCreated(shard ids.ShardID) bool
 	// Retire destroys a parent whose children exist on a majority, unless a
 	// local child still needs it.
 	Retire(parent *Replica)

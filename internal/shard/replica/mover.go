@@ -32,6 +32,8 @@ func (m *mover) getView() membership.View {
 	}
 	if reshard.IsRunning(r.applied.Split) {
 		view.RunningSplitID = ids.SplitID(r.applied.Split.Id)
+	} else if claim := m.leader.findPendingMerge(); claim != nil { // Its abort would take the generation of a change behind it.
+		view.RunningSplitID = ids.SplitID(claim.Id)
 	}
 	return view
 }

@@ -37,6 +37,9 @@ type splitCoordinator struct {
 	// catchUpStarts holds, for each lagging member, since when the cutover has waited and writes have been paced for it.
 	catchUpStarts map[ids.ReplicaID]time.Duration
 	backlogs      map[ids.ReplicaID]*reshard.Backlog
+	// mergeStart is the first tick of the merge with mergeID.
+	mergeID    uint64
+	mergeStart time.Duration
 }
 
 // begin chooses the keys, allocates the IDs, and logs the begin entry.
@@ -71,17 +74,24 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 			finish(response, nil)
 			return
 		}
-		l.shared.Host.AllocateSplit(l.replica.shardID, l.term, len(splitKeys)+1, automatic, func(id ids.SplitID, firstChild ids.ShardID, err error) {
-			l.replica.queue.Post(func() {
-				if l.closed || err != nil {
-					finish(nil, cmp.Or(err, errNotLeader))
-					return
-				}
-				reshard.AssignIDs(record, id, firstChild)
-				record.BeginTimeMicros = int64(l.shared.Peers.ClusterTime())
+		c.allocateAndBegin(response, finish)
+	})
+}
+
+func (c *splitCoordinator) allocateAndBegin(response *pb.SplitShardResponse, done func(*pb.SplitShardResponse, error)) {
+	l, record := c.leader, response.Split
+	l.shared.Host.AllocateSplit(l.replica.shardID, l.term, len(record.ListChildIDs()), record.Automatic, func(id ids.SplitID, firstChild ids.ShardID, err error) {
+		l.replica.queue.Post(func() {
+			if l.closed || err != nil {
+				done(nil, cmp.Or(err, errNotLeader))
+				return
+			}
+			reshard.AssignIDs(record, id, firstChild)
+			record.BeginTimeMicros = int64(l.shared.Peers.ClusterTime())
+			if !record.IsMerge() {
 				l.mover.yieldToSplit()
-				c.logBegin(response, finish)
-			})
+			}
+			c.logBegin(response, done)
 		})
 	})
 }
@@ -194,8 +204,9 @@ func (c *splitCoordinator) getProgress(id ids.ReplicaID) *pb.SplitProgress {
 func (c *splitCoordinator) tick() {
 	l := c.leader
 	applied := &l.replica.applied
-	if !reshard.IsRunning(applied.Split) {
+	if !reshard.IsRunning(applied.Split) || applied.Split.HasRightParent(l.replica.shardID) {
 		c.pressure, c.catchUpStarts, c.backlogs = 0, nil, nil
+		c.followMerge()
 		return
 	}
 	var members []reshard.Member
@@ -226,6 +237,10 @@ func (c *splitCoordinator) tick() {
 	if decision.HasMajority {
 		c.catchUpStarts = catchUpStarts
 		decision.AbortReason = c.describeSlowCatchUp()
+	}
+	if applied.Split.IsMerge() {
+		l.replica.sendToRightParent(applied.Split)
+		decision.AbortReason = cmp.Or(decision.AbortReason, c.describeMergeFailure())
 	}
 	switch {
 	case len(l.controls) > 0 || !l.canPropose():

@@ -37,6 +37,13 @@ type splitReporter struct {
 	// reservedBytes is what the split reservedSplitID has yet to write to the disk; see GetReservedDiskBytes.
 	reservedBytes   atomic.Int64
 	reservedSplitID atomic.Uint64
+
+	// readyMergeID is the merge for whose cutover the replica is ready, or zero. Any task may read it.
+	readyMergeID atomic.Uint64
+	// committedMergeID is a merge that the left parent has committed.
+	committedMergeID uint64
+	// previousCommit is the commit index at the last tick of a merge.
+	previousCommit ids.Index
 }
 
 func (s *splitReporter) tick() {
@@ -46,6 +53,11 @@ func (s *splitReporter) tick() {
 		r.shared.LifeCycle.Retire(r)
 	case s.hasChildren && r.applied.IsFrozen(): // the record can be durable before the applier reports its batch
 		s.tickFrozen()
+	case r.applied.Split.IsMerge() && r.applied.IsFrozen():
+		r.sendToRightParent(r.applied.Split)
+		s.hasChildren = r.shared.LifeCycle.HasCreated(ids.ShardID(r.applied.Split.LeftId))
+	case r.applied.Split.HasRightParent(r.shardID):
+		s.prepareMerge()
 	case reshard.IsRunning(r.applied.Split):
 		progress := s.measure()
 		if r.leader != nil {
@@ -68,7 +80,9 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 	r := s.replica
 	// Without a staging, the replica is about to start one, or to replay the cutover.
 	report := &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_CUT}
-	if staging := r.applied.staging; staging != nil {
+	if r.applied.Split.IsMerge() {
+		report = s.measureMerge()
+	} else if staging := r.applied.staging; staging != nil {
 		if staging != s.staging {
 			s.staging, s.meter = staging, split.Meter{}
 		}
@@ -162,10 +176,11 @@ func (s *splitReporter) tickFrozen() {
 		}
 	}
 	s.frozenTicks++
+	inherited := reshard.DescribeAsInherited(r.applied.Shard, r.applied.Split)
 	isAwaited := func(member *pb.Replica) bool {
 		id := member.ReplicaID()
 		return id != r.id && !s.cutOver[id] && !slices.Contains(s.withoutAncestor, id) &&
-			!r.shared.LifeCycle.IsAbsentFromSuccessors(r.applied.Shard, id, member.NodeID())
+			!r.shared.LifeCycle.IsAbsentFromSuccessors(inherited, inherited.FindReplicaOnNode(member.NodeID()).ReplicaID(), member.NodeID())
 	}
 	isOverdue := s.frozenTicks >= int(r.GetRetireTimeout()/TickInterval) || !slices.ContainsFunc(members, isAwaited)
 	if count := 1 + len(s.cutOver); count == len(members) || isOverdue && count > len(members)/2 {

@@ -5,7 +5,7 @@
 // then Commit at index C or Abort, whichever comes first. Transition applies
 // them, so every replica, and every later leader, reaches the same verdict. A
 // Coordinator tells the leader which to propose, from the replicas' reports.
-// Only records with one parent, which are splits, can begin.
+// A record with one parent is a split. For one with two, see merge.go.
 //
 // The package does no I/O. Package split builds the children's stores.
 package reshard
@@ -32,7 +32,7 @@ func IsRunning(record *pb.Split) bool { return record.GetState() == pb.Split_STA
 // IsFrozen reports whether shard, whose latest split is record, has cut over.
 // A frozen shard owns no key, and nothing reopens it.
 func IsFrozen(shard *pb.Shard, record *pb.Split) bool {
-	return record.GetState() == pb.Split_STATE_COMPLETED && record.ParentId == shard.Id
+	return record.GetState() == pb.Split_STATE_COMPLETED && record.HasParent(shard.ShardID())
 }
 
 // Transition returns shard's split record after the control entry at index.
@@ -44,14 +44,15 @@ func Transition(shard *pb.Shard, current *pb.Split, control *statepb.Control, in
 		}
 		next := current.CloneVT()
 		next.State, next.AbortReason = state, reason
-		next.EndIndex, next.EndTimeMicros = uint64(index), int64(logTime)
+		if next.EndIndex, next.EndTimeMicros = uint64(index), int64(logTime); next.IsMerge() {
+			next.ChildIndex = max(next.ChildIndex, next.EndIndex)
+		}
 		return next
 	}
 	switch command := control.Command.(type) {
 	case *statepb.Control_SplitBegin:
 		begin := command.SplitBegin
-		if begin.ParentGeneration != shard.Generation || len(begin.Parents) > 1 || CheckBegin(shard, current) != nil ||
-			CheckKeys(shard.Range(), begin.ListKeys()...) != nil {
+		if !matchesShard(begin, shard) || CheckBegin(shard, current) != nil {
 			return current
 		}
 		next := begin.CloneVT()
@@ -62,6 +63,9 @@ func Transition(shard *pb.Shard, current *pb.Split, control *statepb.Control, in
 	case *statepb.Control_SplitCommit:
 		return end(command.SplitCommit.SplitId, pb.Split_STATE_COMPLETED, "")
 	case *statepb.Control_SplitAbort:
+		if command.SplitAbort.IsRelease != current.HasRightParent(shard.ShardID()) {
+			return current
+		}
 		return end(command.SplitAbort.SplitId, pb.Split_STATE_ABORTED, command.SplitAbort.Reason)
 	case *statepb.Control_SetCopyRate:
 		if !IsRunning(current) || current.Id != command.SetCopyRate.SplitId {
@@ -75,11 +79,21 @@ func Transition(shard *pb.Shard, current *pb.Split, control *statepb.Control, in
 	}
 }
 
+// matchesShard reports whether begin was made for shard as it is now.
+func matchesShard(begin *pb.Split, shard *pb.Shard) bool {
+	if begin.IsMerge() {
+		return slices.ContainsFunc(begin.Parents, func(parent *pb.Split_Parent) bool { return parent.Shard.EqualVT(shard) })
+	}
+	return begin.ParentGeneration == shard.Generation && len(begin.Parents) <= 1 && CheckKeys(shard.Range(), begin.ListKeys()...) == nil
+}
+
 // CheckBegin returns why shard, whose latest split is current, cannot begin another.
 func CheckBegin(shard *pb.Shard, current *pb.Split) error {
 	switch {
 	case shard.ShardID() == ids.SystemShard:
 		return errors.New("the system shard cannot split")
+	case IsRunning(current) && current.IsMerge():
+		return fmt.Errorf("shard %d is already in merge %d", shard.Id, current.Id)
 	case IsRunning(current):
 		return fmt.Errorf("shard %d is already in split %d", shard.Id, current.Id)
 	case IsFrozen(shard, current):
@@ -169,20 +183,23 @@ func AssignIDs(record *pb.Split, id ids.SplitID, firstChild ids.ShardID) {
 	for index, child := range record.Children {
 		child.Id = uint64(firstChild) + uint64(index)
 	}
+	if record.IsMerge() {
+		record.RightId = 0
+	}
 }
 
-// DescribeChildren returns, in key order, the children that record makes of parents,
-// which are adjacent, in key order and on the same nodes. The children keep the
-// first parent's members and replica IDs, in a generation above every parent's.
-func DescribeChildren(record *pb.Split, parents ...*pb.Shard) (children []*pb.Shard) {
-	var generation uint64
-	for _, parent := range parents {
-		generation = max(generation, parent.Generation+1)
+// DescribeChildren returns, in key order, the children that record makes of parent. They
+// keep the first parent's members and replica IDs, in a generation above every parent's.
+func DescribeChildren(record *pb.Split, parent *pb.Shard) (children []*pb.Shard) {
+	first, last := parent, parent
+	if record.IsMerge() {
+		first, last = record.Parents[0].Shard, record.Parents[1].Shard
 	}
-	bounds := slices.Concat([][]byte{parents[0].Start}, record.ListKeys(), [][]byte{parents[len(parents)-1].End})
+	bounds := slices.Concat([][]byte{first.Start}, record.ListKeys(), [][]byte{last.End})
 	for index, id := range record.ListChildIDs() {
-		child := parents[0].CloneVT()
-		child.Id, child.Start, child.End, child.Generation = uint64(id), bounds[index], bounds[index+1], generation
+		child := first.CloneVT()
+		child.Id, child.Start, child.End = uint64(id), bounds[index], bounds[index+1]
+		child.Generation = max(first.Generation, last.Generation) + 1
 		children = append(children, child)
 	}
 	return children

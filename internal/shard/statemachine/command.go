@@ -69,6 +69,7 @@ func (a *Applied) Advance(command *Command) Applied {
 		}
 	default:
 		next.Split = reshard.Transition(a.Shard, a.Split, command.Control, command.ID.Index, next.LogTime)
+		next.Shard = reshard.AdvanceGeneration(a.Shard, a.Split, next.Split)
 	}
 	return next
 }

@@ -37,11 +37,25 @@ type manifestEdit struct {
 
 // addTable takes the size of the copy of table, and returns the name that its file must have.
 func (e *manifestEdit) addTable(table leveledTable, fileBytes uint64) (name string) {
-	fileNumber := e.takeNumber()
+	fileNumber := e.addFile(table.Virtual, fileBytes)
+	e.addTableOfFile(table, fileNumber, fileBytes)
+	return formatTableName(fileNumber)
+}
+
+func formatTableName(fileNumber uint64) string { return fmt.Sprintf("%06d.sst", fileNumber) }
+
+// addFile returns the number of a file that holds one table, or with isBacking, any number of virtual ones.
+func (e *manifestEdit) addFile(isBacking bool, fileBytes uint64) (fileNumber uint64) {
+	if fileNumber = e.takeNumber(); isBacking {
+		e.appendFields(tagCreatedBackingTable, fileNumber, fileBytes)
+	}
+	return fileNumber
+}
+
+func (e *manifestEdit) addTableOfFile(table leveledTable, fileNumber, fileBytes uint64) {
 	tableNumber := fileNumber
 	if table.Virtual {
 		tableNumber = e.takeNumber()
-		e.appendFields(tagCreatedBackingTable, fileNumber, fileBytes)
 	}
 	e.appendFields(tagNewFile4, uint64(table.level), tableNumber, min(table.Size, fileBytes))
 	for _, bound := range []pebble.InternalKey{table.Smallest, table.Largest} {
@@ -54,7 +68,6 @@ func (e *manifestEdit) addTable(table leveledTable, fileBytes uint64) (name stri
 	}
 	e.appendFields(customTagTerminate)
 	e.lastSequence = max(e.lastSequence, uint64(table.LargestSeqNum))
-	return fmt.Sprintf("%06d.sst", fileNumber)
 }
 
 func (e *manifestEdit) takeNumber() uint64 {

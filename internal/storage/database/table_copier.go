@@ -35,6 +35,13 @@ type leveledTable struct {
 	level int
 }
 
+func (t leveledTable) getSpan() keys.Span {
+	if t.Largest.IsExclusiveSentinel() {
+		return keys.Span{Start: t.Smallest.UserKey, End: t.Largest.UserKey}
+	}
+	return keys.Span{Start: t.Smallest.UserKey, End: keys.Successor(t.Largest.UserKey)}
+}
+
 // NewTableCopier does no I/O. Without includesState, the copy's state row may be missing or outdated.
 func (d *DB) NewTableCopier(includesState bool) (*TableCopier, error) {
 	for {
@@ -90,11 +97,7 @@ func (c *TableCopier) CopyNext() (name string, content *TableContent, err error)
 	if len(c.remaining) >= prefetchDistance {
 		tablefile.PrefetchMetadata(d.FS, c.getPath(c.remaining[prefetchDistance-1]))
 	}
-	span := keys.Span{Start: table.Smallest.UserKey, End: table.Largest.UserKey}
-	if !table.Largest.IsExclusiveSentinel() {
-		span.End = keys.Successor(span.End)
-	}
-	content = &TableContent{db: d, path: c.getPath(table), span: span, table: table}
+	content = &TableContent{db: d, path: c.getPath(table), span: table.getSpan(), table: table}
 	if content.Copy, err = content.prepareCopy(); err != nil || content.Copy == nil {
 		return "", nil, content.diagnoseError(err)
 	}

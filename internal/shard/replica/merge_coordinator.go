@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/reshard"
+)
+
+// mergeTimeout is short, because a running merge keeps both parents from splitting and from moving.
+const mergeTimeout = 15 * time.Second
+
+// beginMerge is the left parent's first step. From then on, tick treats the merge like a split.
+func (c *splitCoordinator) beginMerge(command *peerpb.Merge, done func(*pb.SplitShardResponse, error)) {
+	record, err := c.planMerge(ids.ShardID(command.RightShardId))
+	if err != nil {
+		done(nil, status.Error(codes.FailedPrecondition, err.Error()))
+		return
+	}
+	record.Automatic, c.isStarting = command.Automatic, true
+	c.allocateAndBegin(&pb.SplitShardResponse{Split: record}, func(response *pb.SplitShardResponse, err error) {
+		c.isStarting = false
+		done(response, err)
+	})
+}
+
+func (c *splitCoordinator) planMerge(rightID ids.ShardID) (*pb.Split, error) {
+	l, left := c.leader, &c.leader.replica.applied
+	version, right := l.shared.Host.GetClusterVersion(), l.shared.Host.GetReplica(rightID)
+	switch {
+	case !version.Allows(ids.FeatureMerge):
+		return nil, fmt.Errorf("a merge needs cluster version %d, and the cluster is at version %d", ids.FeatureMerge, version)
+	case c.isStarting:
+		return nil, fmt.Errorf("shard %d is already starting a split or a merge", left.Shard.Id)
+	case right == nil:
+		return nil, fmt.Errorf("node %d leads shard %d, and runs no replica of shard %d", l.shared.NodeID, left.Shard.Id, rightID)
+	}
+	view := right.View()
+	if err := cmp.Or(reshard.CheckMerge(left.Shard, view.Shard, left.Split, view.Split), l.shared.Host.CheckOpenFileLimit(1)); err != nil {
+		return nil, err
+	}
+	return reshard.NewMergeRecord(left.Shard, view.Shard, max(l.group.lastIndex, l.shared.Log.Group(rightID).LastEntry().Index)), nil
+}
+
+// describeMergeFailure returns why the left parent should abort its running merge, or "".
+// It waits for no other split or merge, so two of them cannot deadlock.
+func (c *splitCoordinator) describeMergeFailure() string {
+	l, record := c.leader, c.leader.replica.applied.Split
+	if c.mergeID != record.Id {
+		c.mergeID, c.mergeStart = record.Id, l.now
+	}
+	right, other := record.Parents[1].Shard, (*pb.Split)(nil)
+	if local := l.shared.Host.GetReplica(right.ShardID()); local != nil {
+		other = local.View().Split
+	}
+	switch {
+	case l.shared.Host.GetGeneration(right.Start) > right.Generation:
+		return fmt.Sprintf("shard %d changed while the merge was starting", right.Id)
+	case reshard.IsRunning(other) && other.Id != record.Id:
+		return fmt.Sprintf("shard %d is in split or merge %d", right.Id, other.Id)
+	case l.now-c.mergeStart > mergeTimeout:
+		return fmt.Sprintf("no majority of the nodes had both shards ready within %v", mergeTimeout)
+	}
+	return ""
+}
+
+// ReceiveMerge takes a record that the left parent has applied, and whose right parent is the replica's shard.
+func (r *Replica) ReceiveMerge(record *pb.Split) {
+	r.post(func() {
+		if record.State == pb.Split_STATE_COMPLETED {
+			r.reporter.committedMergeID = record.Id
+		}
+		if l := r.leader; l != nil && !r.applied.IsFrozen() {
+			r.wake()
+			l.coordinator.claim(record)
+			l.coordinator.followMerge()
+		}
+	})
+}
+
+// claim logs the right parent's begin entry. If the merge has been aborted meanwhile, followMerge releases it.
+func (c *splitCoordinator) claim(record *pb.Split) {
+	l, applied := c.leader, &c.leader.replica.applied
+	if reshard.IsRunning(record) && len(l.controls) == 0 && l.canPropose() &&
+		applied.Shard.EqualVT(record.Parents[1].Shard) && reshard.CheckBegin(applied.Shard, applied.Split) == nil {
+		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitBegin{SplitBegin: record}}, nil, func(bool) {})
+	}
+}
+
+// followMerge ends the right parent's claim as the left parent has decided.
+func (c *splitCoordinator) followMerge() {
+	l, r := c.leader, c.leader.replica
+	record := r.applied.Split
+	switch {
+	case !reshard.IsRunning(record) || !record.HasRightParent(r.shardID) || len(l.controls) > 0 || !l.canPropose():
+	case r.reporter.committedMergeID == record.Id:
+		l.submitControl(reshard.NewCommit(record, []ids.ReplicaID{r.id}), nil, func(bool) {})
+	// The child's route has a higher generation too, but then the commit entry precedes this release.
+	case l.shared.Host.GetGeneration(record.Parents[0].Shard.Start) > record.ParentGeneration:
+		release := &statepb.SplitAbort{SplitId: record.Id, IsRelease: true, Reason: fmt.Sprintf("shard %d has aborted it", record.ParentId)}
+		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitAbort{SplitAbort: release}}, nil, func(bool) {})
+	}
+}
+
+// findPendingMerge returns the record of a merge's begin entry that is not applied yet, or nil.
+func (l *leader) findPendingMerge() *pb.Split {
+	for _, pending := range l.controls {
+		if record := pending.command.GetSplitBegin(); record.IsMerge() {
+			return record
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package database
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+)
+
+// sentinelSequence, in the upper bound of a table, excludes the bound's key.
+const sentinelSequence = 1<<56 - 1
+
+// MergeSource is a database, which the caller must keep open, and the spans of its rows, in order.
+type MergeSource struct {
+	DB    *DB
+	Spans []keys.Span
+}
+
+// LinkMerged writes a database to directory, which must not exist, that has hard links to the tables of all sources,
+// and no state row. It reads no table, and returns the names of the links. No two sources may share a key, so
+// each table keeps its level and its sequence numbers.
+func (s *Shared) LinkMerged(directory string, sources []MergeSource) (tableNames []string, err error) {
+	if err := diskio.CreateDirectory(s.FS, directory); err != nil {
+		return nil, err
+	}
+	var edit manifestEdit
+	for _, source := range sources {
+		names, err := source.linkTables(directory, &edit)
+		if err != nil {
+			return nil, err
+		}
+		tableNames = append(tableNames, names...)
+	}
+	memory := vfs.NewMem()
+	if err := errors.Join(s.WriteEmpty(memory), edit.appendTo(memory)); err != nil {
+		return nil, err
+	}
+	names, err := memory.List("")
+	if slices.Sort(names); err != nil {
+		return nil, err
+	}
+	if err := s.Runtime.RunParallel(len(names), func(index int) error {
+		data, err := diskio.ReadFile(memory, names[index])
+		if err != nil {
+			return err
+		}
+		return diskio.WriteFile(s.FS, s.FS.PathJoin(directory, names[index]), data, vfs.WriteCategoryUnspecified)
+	}); err != nil {
+		return nil, err
+	}
+	return tableNames, diskio.SyncDirectory(s.FS, directory)
+}
+
+func (m MergeSource) linkTables(directory string, edit *manifestEdit) (names []string, err error) {
+	d := m.DB
+	copier, err := d.NewTableCopier(false)
+	if err != nil {
+		return nil, err
+	}
+	defer copier.Close()
+	type linkedFile struct{ number, byteCount uint64 }
+	files := map[string]linkedFile{}
+	for _, table := range copier.remaining {
+		path := copier.getPath(table)
+		for _, part := range clipTable(table, m.Spans) {
+			file, isLinked := files[path]
+			if !isLinked {
+				info, err := d.FS.Stat(path)
+				if err != nil {
+					return nil, err
+				}
+				if file.byteCount = table.Size; table.Virtual { // Otherwise Pebble checks the size that the source has recorded.
+					file.byteCount = uint64(info.Size())
+				}
+				file.number = edit.addFile(part.Virtual, file.byteCount)
+				files[path], names = file, append(names, formatTableName(file.number))
+				if err := d.FS.Link(path, d.FS.PathJoin(directory, formatTableName(file.number))); err != nil {
+					return nil, err
+				}
+			}
+			edit.addTableOfFile(part, file.number, file.byteCount)
+		}
+	}
+	return names, nil
+}
+
+// clipTable returns the parts of table inside spans. A table that crosses the gap between
+// two spans would overlap the other source's tables of its level, so it becomes virtual ones.
+func clipTable(table leveledTable, spans []keys.Span) (parts []leveledTable) {
+	bounds := table.getSpan()
+	for _, span := range spans {
+		if bounds.Intersect(span).IsEmpty() {
+			continue
+		}
+		part := table
+		if bytes.Compare(bounds.Start, span.Start) < 0 {
+			part.Virtual, part.Smallest = true, pebble.MakeInternalKey(span.Start, table.LargestSeqNum, pebble.InternalKeyKindSet)
+		}
+		if bytes.Compare(bounds.End, span.End) > 0 {
+			part.Virtual, part.Largest = true, pebble.MakeInternalKey(span.End, sentinelSequence, pebble.InternalKeyKindRangeDelete)
+		}
+		parts = append(parts, part)
+	}
+	for index := range parts {
+		parts[index].Size = max(table.Size/uint64(len(parts)), 1)
+	}
+	return parts
+}
