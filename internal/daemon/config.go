@@ -42,6 +42,7 @@ type Config struct {
 	AutoSplitBytes         int64
 	SpreadsAllReads        bool
 	SnapshotBytesPerSecond int64
+	MergeDelay             time.Duration
 	DeadNodeTimeout        time.Duration
 	ScrubInterval          time.Duration
 
@@ -63,6 +64,9 @@ type Config struct {
 func (c *Config) Complete() error {
 	if c.DataDirectory == "" {
 		return errors.New("--data-dir is empty")
+	}
+	if c.MergeDelay < 0 {
+		return fmt.Errorf("--merge-delay is %v; it must be positive", c.MergeDelay)
 	}
 	if c.DeadNodeTimeout < 0 {
 		return fmt.Errorf("--dead-node-timeout is %v; it must be positive", c.DeadNodeTimeout)

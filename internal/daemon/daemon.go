@@ -23,6 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/bootstrap"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/flow/signals"
@@ -177,7 +178,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			ScrubInterval:          config.ScrubInterval,
 		},
 		FanInConfig:     config.FanInConfig,
-		DirectoryConfig: directory.Config{DeadNodeTimeout: config.DeadNodeTimeout},
+		DirectoryConfig: directory.Config{DeadNodeTimeout: config.DeadNodeTimeout, Merge: placement.MergePolicy{Delay: config.MergeDelay}},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/archive"
 	"github.com/finchline/splitkv/internal/node/archiver"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
@@ -63,7 +64,8 @@ func (h archiverHost) ReadLog(group ids.ShardID, visit func(archiver.Log)) {
 			h.shared.Runtime.Go(func() {
 				visit(archiver.Log{
 					Shard: applied.Shard, Position: applied.Archive, Through: applied.GetLastEffectiveIndex(),
-					Children: applied.ListChildren(), IsLeader: isLeader, IsFinal: applied.IsFrozen(), Entries: entries,
+					Cutover:  archive.Cutover{Children: applied.ListChildren(), ChildIndex: applied.GetChildIndex()},
+					IsLeader: isLeader, IsFinal: applied.IsFrozen(), Entries: entries,
 				})
 			})
 		})
@@ -71,7 +73,8 @@ func (h archiverHost) ReadLog(group ids.ShardID, visit func(archiver.Log)) {
 		retained := retainedLogs[index]
 		h.shared.Runtime.Go(func() {
 			visit(archiver.Log{
-				Shard: retained.Shard, Position: retained.Archive, Through: ids.Index(retained.ThroughIndex), Children: retained.Children,
+				Shard: retained.Shard, Position: retained.Archive, Through: ids.Index(retained.ThroughIndex),
+				Cutover: archive.Cutover{Children: retained.Children, ChildIndex: ids.Index(retained.ChildIndex)},
 				IsFinal: true, Entries: entries,
 			})
 		})

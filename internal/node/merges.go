@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -24,6 +27,17 @@ const mergeRetryDelay = time.Second
 type mergeParent struct {
 	*replica.MergeParent
 	hasFailed bool
+}
+
+// CheckMerge returns, as a gRPC status, why no two shards with byteCount in all should merge.
+func (n *Node) CheckMerge(byteCount uint64) error {
+	if failure := n.checkFeature(ids.FeatureMerge, "the request is a merge"); failure != nil {
+		return convertFeatureFailure(failure)
+	}
+	if limit := n.shared.Config.AutoSplitBytes; byteCount > uint64(limit) {
+		return status.Errorf(codes.FailedPrecondition, "the shards have %d bytes in all, and would split again at --auto-split-size, %d", byteCount, limit)
+	}
+	return nil
 }
 
 func (s *replicaSet) deliverMerge(record *pb.Split) {

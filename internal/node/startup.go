@@ -120,6 +120,7 @@ func (n *Node) Start() (err error) {
 	n.gateway.Transactions = n.newTransactionService()
 	n.watches = n.newWatchHub(identity.ClusterId)
 	n.archiver = n.newArchiver(identity.ClusterId)
+	options.DirectoryConfig.Merge.SplitBytes = shared.Config.AutoSplitBytes
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,
 		Self: &pb.Node{

@@ -23,14 +23,18 @@ func (n *Node) newWatchHub(clusterID string) *watch.Hub {
 
 // OpenWatch starts a watch. An error is a gRPC status.
 func (n *Node) OpenWatch(request *pb.WatchRequest) (*watch.Watcher, error) {
-	switch failure := n.checkFeature(ids.FeatureWatch, "the request is a watch"); {
-	case failure == nil:
-		return n.watches.Open(request)
-	case failure.Reason == pb.Failure_REASON_UNAVAILABLE:
-		return nil, status.Error(codes.Unavailable, failure.Message)
-	default:
-		return nil, status.Error(codes.FailedPrecondition, failure.Message)
+	if failure := n.checkFeature(ids.FeatureWatch, "the request is a watch"); failure != nil {
+		return nil, convertFeatureFailure(failure)
 	}
+	return n.watches.Open(request)
+}
+
+// convertFeatureFailure turns the result of checkFeature into a gRPC status.
+func convertFeatureFailure(failure *pb.Failure) error {
+	if failure.Reason == pb.Failure_REASON_UNAVAILABLE {
+		return status.Error(codes.Unavailable, failure.Message)
+	}
+	return status.Error(codes.FailedPrecondition, failure.Message)
 }
 
 func (n *Node) sendWatchQuery(to ids.NodeID, query *peerpb.WatchQuery) bool {
@@ -91,7 +95,7 @@ func (n *Node) offerWatchQuery(shard ids.ShardID, query *peerpb.WatchQuery, done
 		if retained.Shard.ShardID() == shard && !query.IsStart() && query.AfterIndex < retained.ThroughIndex && !n.replicas.precedesLog(retained.Group, after) {
 			source := changefeed.Source{
 				Shard: retained.Shard, Log: n.shared.Log.Group(retained.Group),
-				Since: ids.Index(retained.SinceIndex), Through: ids.Index(retained.ThroughIndex),
+				Since: ids.Index(retained.SinceIndex), Through: ids.Index(retained.ThroughIndex), ChildIndex: ids.Index(retained.ChildIndex),
 			}
 			n.shared.Runtime.Go(func() { done(source.ReadChanges(query)) })
 			return peerpb.WatchReply_STATUS_SERVED

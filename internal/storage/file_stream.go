@@ -73,14 +73,15 @@ func (s *Store) StreamFiles(state []byte, mayCopyTables bool) (*FileStream, erro
 
 // StreamDurableFiles captures the state of the last durable Seal, or of one that is about to be.
 func (s *Store) StreamDurableFiles(mayCopyTables bool) (*FileStream, error) {
-	snapshot, err := s.snapshotFiles()
+	snapshot, err := s.SnapshotFiles()
 	if err != nil {
 		return nil, err
 	}
 	return s.newFileStream(snapshot, stateRecord{mark: snapshot.mark}, true, mayCopyTables)
 }
 
-func (s *Store) snapshotFiles() (*Snapshot, error) {
+// SnapshotFiles returns the durable state, even after ReleaseMemory. It is only for scans, and the caller must close it.
+func (s *Store) SnapshotFiles() (*Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {

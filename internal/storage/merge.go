@@ -19,7 +19,7 @@ type MergeSource struct {
 func (e *Engine) Merge(directory string, mark Mark, state []byte, sources ...MergeSource) (*Store, error) {
 	var databases []database.MergeSource
 	for _, source := range sources {
-		snapshot, err := source.Store.snapshotFiles() // keeps the database open
+		snapshot, err := source.Store.SnapshotFiles() // keeps the database open
 		if err != nil {
 			return nil, err
 		}

@@ -29,8 +29,8 @@ const (
 
 var (
 	triggerPatterns = map[trigger]*regexp.Regexp{
-		atProposal: regexp.MustCompile(`msg="(?:proposing the cutover|split aborted)".* split=(\d+)`),
-		atEnd:      regexp.MustCompile(`msg="split (?:cut over|aborted)".* split=(\d+)`),
+		atProposal: regexp.MustCompile(`msg="(?:proposing the cutover|(?:split|merge) aborted)".* (?:split|merge)=(\d+)`),
+		atEnd:      regexp.MustCompile(`msg="(?:split cut over|froze for a merge|(?:split|merge) aborted)".* (?:split|merge)=(\d+)`),
 	}
 	mismatchPattern = regexp.MustCompile(`msg="verification failed".*(the parent|outside the range)`)
 )

@@ -64,6 +64,7 @@ func TestRollingUpgrade(t *testing.T) {
 	a.waitForRepair()
 
 	a.runOnSale(released, "--split-at=1s", func() {})
+	a.runOnSale(released, "--no-split", a.mergeAllShards)
 	a.finish()
 }
 

@@ -33,7 +33,7 @@ func TestSplitAtSeveralKeysUnderLoad(t *testing.T) {
 	cluster.run("split", "update", "1", "--copy-rate", "1MiB").RequireFailure(t, exitConflict, "not running a copy")
 	cluster.run("shard", "split", "3", "--parts", "65").RequireFailure(t, exitUsage, "expected 2 to 64")
 	cluster.run("shard", "split", "3", "--parts", "3", "--at", "a").RequireFailure(t, exitUsage, "parts")
-	require.JSONEq(t, `{"error": "shard 2 has split", "exit_code": 6}`, cluster.run("shard", "split", firstShard, "-o", "json").Stdout)
+	require.JSONEq(t, `{"error": "shard 2 has split or merged", "exit_code": 6}`, cluster.run("shard", "split", firstShard, "-o", "json").Stdout)
 }
 
 func TestVerifyCountsTheRecordsThatAScanFinds(t *testing.T) {

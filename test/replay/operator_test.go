@@ -41,7 +41,7 @@ func (r *run) runCommand() {
 		return
 	}
 	var err error
-	name, member := chooseOne("split", "split", "move", "move", "transfer"), chooseOne(shard.Replicas...).NodeId
+	name, member := chooseOne("split", "split", "move", "move", "transfer", "merge"), chooseOne(shard.Replicas...).NodeId
 	switch name {
 	case "split":
 		r.splitRepeatedly(ctx, partition)
@@ -49,11 +49,26 @@ func (r *run) runCommand() {
 	case "move":
 		target := uint64(r.cluster.NodeID(rand.IntN(nodeCount)))
 		_, err = admin.MoveShard(ctx, &pb.MoveShardRequest{ShardId: shard.Id, FromNodeId: member, ToNodeId: target})
+	case "merge":
+		r.mergeWithPrevious(ctx, shard.Id)
+		return
 	case "transfer":
 		_, err = admin.TransferLeader(ctx, &pb.TransferLeaderRequest{ShardId: shard.Id, NodeId: member})
 	}
 	if err == nil {
 		r.logEvent(name, shard.Id)
+	}
+}
+
+// mergeWithPrevious repeats its request through the moves that the merge needs.
+func (r *run) mergeWithPrevious(ctx context.Context, shardID uint64) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		if response, err := r.cluster.Admin().MergeShards(ctx, &pb.MergeShardsRequest{ShardId: shardID}); err != nil {
+			return
+		} else if response.Merge != nil {
+			r.logEvent("merge", shardID)
+			return
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ type archivedCluster struct {
 
 func newArchivedCluster(t *testing.T, options Options) *archivedCluster {
 	store, configure := &objectstoretest.MemoryStore{}, options.Configure
-	options.InitialVersion, options.Log = ids.MaxClusterVersion, getLogWriter()
+	options.InitialVersion, options.Log = max(options.InitialVersion, ids.MaxClusterVersion), getLogWriter()
 	fileBytes := int64(options.Seed/2%2) * 4 << 10
 	options.Configure = func(options *node.Options) {
 		options.ArchiveFileBytes = fileBytes

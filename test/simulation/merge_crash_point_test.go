@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -143,22 +145,28 @@ func TestAnyOneFaultPausesMergeBriefly(t *testing.T) {
 	}, withMerges)
 }
 
+func drawMergeOptions(seed uint64) Options {
+	options := drawOptions(seed)
+	options.InitialVersion = ids.ClusterVersion(ids.FeatureMerge)
+	options.SplitKeys = [][]byte{[]byte("p04#"), []byte("p08#"), []byte("p12#"), []byte(formatRangePartition(1)), keys.Partition([]byte(FormatTxnKey(6, "")))}
+	slices.SortFunc(options.SplitKeys, slices.Compare)
+	withNodeOptions(func(options *node.Options) { options.DirectoryConfig.Merge.Delay = time.Second })(&options)
+	return options
+}
+
+func injectRandomMerges(c *Cluster) {
+	c.startMerges(time.Second)
+	injectRandomFaults(c)
+}
+
 func TestRandomMerges(t *testing.T) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
-		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			options := drawOptions(seed)
-			options.InitialVersion = ids.ClusterVersion(ids.FeatureMerge)
-			options.SplitKeys = [][]byte{[]byte("p04#"), []byte("p08#"), []byte("p12#"), []byte(formatRangePartition(1))}
-			slices.SortFunc(options.SplitKeys, slices.Compare)
-			c := NewCluster(t, options)
-			if c.StartWorkload(); seed%2 == 0 {
-				c.StartTxnWorkload()
-			}
-			c.StartRangeWorkload()
-			c.startMerges(time.Second)
-			injectRandomFaults(c)
-			t.Logf("%v simulated: %+v", c.Elapsed().Round(time.Second), healAndCheck(t, c))
-		})
-	}
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := NewCluster(t, drawMergeOptions(seed))
+		if c.StartWorkload(); seed%2 == 0 {
+			c.StartTxnWorkload()
+		}
+		c.StartRangeWorkload()
+		injectRandomMerges(c)
+		t.Logf("%v simulated: %+v", c.Elapsed().Round(time.Second), healAndCheck(t, c))
+	})
 }

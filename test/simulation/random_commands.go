@@ -6,6 +6,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
@@ -72,7 +73,7 @@ func (c *Cluster) startMerges(maxInterval time.Duration) {
 		}
 		index := c.Rand().IntN(len(routes) - 1)
 		left, right := routes[index].Shard, routes[index+1].Shard
-		if from, to := reshard.FindColocatingMove(right, left); to != 0 && c.drawChance(0.7) {
+		if from, to := placement.ChooseColocatingMove(right, left, func(id ids.NodeID) *pb.Node { return &pb.Node{Id: uint64(id)} }); to != 0 && c.drawChance(0.7) {
 			move := &peerpb.Move{FromNodeId: uint64(from), ToNodeId: uint64(to)}
 			gateway.SendCommand(&peerpb.Command{ShardId: right.Id, Action: &peerpb.Command_Move{Move: move}}, func(*peerpb.CommandResult) {})
 			return

@@ -52,6 +52,14 @@ func runParallel(t *testing.T, name string, test func(*testing.T)) {
 	})
 }
 
+// runSeeds runs test for a divisor-th of the seeds.
+func runSeeds(t *testing.T, divisor uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/divisor, 1); seed++ {
+		runParallel(t, fmt.Sprint(seed), func(t *testing.T) { test(t, seed) })
+	}
+}
+
 func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 1))
 	tableBytes, retainBytes := int64(2<<10)<<random.IntN(4), int64(2<<10)<<random.IntN(6)

@@ -29,29 +29,32 @@ const (
 )
 
 func TestRestoresMatchHistoryUnderRandomFaults(t *testing.T) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/8, 1); seed++ {
-		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			c := newArchivedCluster(t, drawOptions(seed))
-			c.startArchive(secondsPerDay, []uint32{5, secondsPerDay}[seed%2])
-			first := c.Now()
-			c.StartWorkload()
-			c.StartTxnWorkload()
-			c.repeat(4*time.Second, &c.isHealed, func() {
-				c.store.IsUnavailable.Store(c.drawChance(0.2))
-				c.store.LosesReplies.Store(c.drawChance(0.2))
-			})
-			c.repeat(10*time.Millisecond, new(false), c.observeLogCopies)
-			injectRandomFaults(c.Cluster)
-			last := c.Now()
-			c.store.IsUnavailable.Store(false)
-			c.store.LosesReplies.Store(false)
-			c.Check()
-			end := c.waitUntilArchived()
-			c.checkRestores(first, last, 12)
-			c.requireLatestStateIsFinal(end)
-		})
-	}
+	runSeeds(t, 8, func(t *testing.T, seed uint64) { runRestores(t, drawOptions(seed), injectRandomFaults) })
+}
+
+func TestRestoresMatchHistoryUnderRandomMerges(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) { runRestores(t, drawMergeOptions(seed), injectRandomMerges) })
+}
+
+func runRestores(t *testing.T, options Options, injectFaults func(*Cluster)) {
+	c := newArchivedCluster(t, options)
+	c.startArchive(secondsPerDay, []uint32{5, secondsPerDay}[options.Seed%2])
+	first := c.Now()
+	c.StartWorkload()
+	c.StartTxnWorkload()
+	c.repeat(4*time.Second, &c.isHealed, func() {
+		c.store.IsUnavailable.Store(c.drawChance(0.2))
+		c.store.LosesReplies.Store(c.drawChance(0.2))
+	})
+	c.repeat(10*time.Millisecond, new(false), c.observeLogCopies)
+	injectFaults(c.Cluster)
+	last := c.Now()
+	c.store.IsUnavailable.Store(false)
+	c.store.LosesReplies.Store(false)
+	c.Check()
+	end := c.waitUntilArchived()
+	c.checkRestores(first, last, 12)
+	c.requireLatestStateIsFinal(end)
 }
 
 func (c *archivedCluster) moveAllReplicas(t *testing.T, key string) {

@@ -264,46 +264,48 @@ func TestCursorThatIsTooOldIsRefused(t *testing.T) {
 }
 
 func TestRandomFaultsWithWatchers(t *testing.T) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
-		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			options := drawOptions(seed)
-			options.InitialVersion = ids.MaxClusterVersion
-			withNodeOptions(func(options *node.Options) { options.Config.LogHoldBytes = 1 << 30 })(&options)
-			c, hasTransactions := NewCluster(t, options), seed%3 == 0
-			if c.StartWorkload(); hasTransactions {
-				c.StartTxnWorkload()
-			}
-			c.StartRangeWorkload()
-			var watchers []*Watcher
-			for count := range 8 {
-				request := &pb.WatchRequest{IncludeExisting: count%2 == 0}
-				if first := c.Rand().IntN(partitionCount); count >= 2 {
-					request.Start, request.End = []byte(formatPartition(first)+"b"), []byte(formatPartition(first+1+c.Rand().IntN(8))+"i")
-				}
-				w := c.NewWatcher(request)
-				w.MayMeetLocks, w.ProcessingTime = hasTransactions, drawElement(c, []time.Duration{0, 0, 100 * time.Millisecond, 3 * time.Second})
-				for range 3 {
-					c.After(c.DrawDuration(0, faultDuration), w.Connect)
-				}
-				watchers = append(watchers, w)
-			}
-			hasFilledDisk := false
-			c.repeat(100*time.Millisecond, &c.isHealed, func() {
-				hasFilledDisk = hasFilledDisk || slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.isDiskFull })
-			})
-			injectRandomFaults(c)
-			healAndCheck(t, c)
-			checkWatchers(c)
-			for _, w := range watchers {
-				// A full disk keeps no log for watches, and a replica that is rebuilt has none from before.
-				if now := c.Now(); c.RunUntil(func() bool { return w.CompleteBefore > now || w.Err != nil }, 2*time.Minute) &&
-					(hasFilledDisk || c.hasLostStore) && status.Code(w.Err) == codes.OutOfRange {
-					t.Log(w.Err)
-				} else {
-					w.Check()
-				}
-			}
-		})
+	runSeeds(t, 10, func(t *testing.T, seed uint64) { runWatchers(t, drawOptions(seed), injectRandomFaults) })
+}
+
+func TestRandomMergesWithWatchers(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) { runWatchers(t, drawMergeOptions(seed), injectRandomMerges) })
+}
+
+func runWatchers(t *testing.T, options Options, injectFaults func(*Cluster)) {
+	options.InitialVersion = max(options.InitialVersion, ids.MaxClusterVersion)
+	withNodeOptions(func(options *node.Options) { options.Config.LogHoldBytes = 1 << 30 })(&options)
+	c, hasTransactions := NewCluster(t, options), options.Seed%3 == 0
+	if c.StartWorkload(); hasTransactions {
+		c.StartTxnWorkload()
+	}
+	c.StartRangeWorkload()
+	var watchers []*Watcher
+	for count := range 8 {
+		request := &pb.WatchRequest{IncludeExisting: count%2 == 0}
+		if first := c.Rand().IntN(partitionCount); count >= 2 {
+			request.Start, request.End = []byte(formatPartition(first)+"b"), []byte(formatPartition(first+1+c.Rand().IntN(8))+"i")
+		}
+		w := c.NewWatcher(request)
+		w.MayMeetLocks, w.ProcessingTime = hasTransactions, drawElement(c, []time.Duration{0, 0, 100 * time.Millisecond, 3 * time.Second})
+		for range 3 {
+			c.After(c.DrawDuration(0, faultDuration), w.Connect)
+		}
+		watchers = append(watchers, w)
+	}
+	hasFilledDisk := false
+	c.repeat(100*time.Millisecond, &c.isHealed, func() {
+		hasFilledDisk = hasFilledDisk || slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.isDiskFull })
+	})
+	injectFaults(c)
+	healAndCheck(t, c)
+	checkWatchers(c)
+	for _, w := range watchers {
+		// A full disk keeps no log for watches, and a replica that is rebuilt has none from before.
+		if now := c.Now(); c.RunUntil(func() bool { return w.CompleteBefore > now || w.Err != nil }, 2*time.Minute) &&
+			(hasFilledDisk || c.hasLostStore) && status.Code(w.Err) == codes.OutOfRange {
+			t.Log(w.Err)
+		} else {
+			w.Check()
+		}
 	}
 }

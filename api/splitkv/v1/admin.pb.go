@@ -2482,7 +2482,9 @@ type ReadShardRequest struct {
 	AcceptsMissingResults bool `protobuf:"varint,4,opt,name=accepts_missing_results,json=acceptsMissingResults,proto3" json:"accepts_missing_results,omitempty"`
 	// Without capture_id, a shard with locks fails with UNAVAILABLE. But a transaction whose home
 	// is in the range of one of these shards can never be decided, and is read as aborted.
-	LostShards    []*Shard `protobuf:"bytes,80,rep,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	LostShards []*Shard `protobuf:"bytes,80,rep,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	// If set, a partition boundary after start. The read, and the shard in its response, end there at the latest.
+	End           []byte `protobuf:"bytes,190,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2548,6 +2550,13 @@ func (x *ReadShardRequest) GetAcceptsMissingResults() bool {
 func (x *ReadShardRequest) GetLostShards() []*Shard {
 	if x != nil {
 		return x.LostShards
+	}
+	return nil
+}
+
+func (x *ReadShardRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
 	}
 	return nil
 }
@@ -2896,7 +2905,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\"6\n" +
 	"\x15RetainCaptureResponse\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\xce\x01\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\xe1\x01\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
@@ -2904,7 +2913,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\bshard_id\x18\x03 \x01(\x04R\ashardId\x126\n" +
 	"\x17accepts_missing_results\x18\x04 \x01(\bR\x15acceptsMissingResults\x122\n" +
 	"\vlost_shards\x18P \x03(\v2\x11.splitkv.v1.ShardR\n" +
-	"lostShards\"\xaf\x02\n" +
+	"lostShards\x12\x11\n" +
+	"\x03end\x18\xbe\x01 \x01(\fR\x03end\"\xaf\x02\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
@@ -2915,7 +2925,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file2\xc9\x10\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xf2\x11\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2929,7 +2939,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"ListShards\x12\x1d.splitkv.v1.ListShardsRequest\x1a\x1e.splitkv.v1.ListShardsResponse\x12K\n" +
 	"\n" +
-	"SplitShard\x12\x1d.splitkv.v1.SplitShardRequest\x1a\x1e.splitkv.v1.SplitShardResponse\x12E\n" +
+	"SplitShard\x12\x1d.splitkv.v1.SplitShardRequest\x1a\x1e.splitkv.v1.SplitShardResponse\x12N\n" +
+	"\vMergeShards\x12\x1e.splitkv.v1.MergeShardsRequest\x1a\x1f.splitkv.v1.MergeShardsResponse\x12W\n" +
+	"\x0eKeepBoundaries\x12!.splitkv.v1.KeepBoundariesRequest\x1a\".splitkv.v1.KeepBoundariesResponse\x12E\n" +
 	"\bGetSplit\x12\x1b.splitkv.v1.GetSplitRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12K\n" +
 	"\n" +
 	"ListSplits\x12\x1d.splitkv.v1.ListSplitsRequest\x1a\x1e.splitkv.v1.ListSplitsResponse\x12K\n" +
@@ -3024,19 +3036,23 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*SetReplicasRequest)(nil),     // 53: splitkv.v1.SetReplicasRequest
 	(*SetArchiveRequest)(nil),      // 54: splitkv.v1.SetArchiveRequest
 	(*SplitShardRequest)(nil),      // 55: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 56: splitkv.v1.SetCopyRateRequest
-	(*RecoverShardsRequest)(nil),   // 57: splitkv.v1.RecoverShardsRequest
-	(*VerifyPieceRequest)(nil),     // 58: splitkv.v1.VerifyPieceRequest
-	(*LoadSectionRequest)(nil),     // 59: splitkv.v1.LoadSectionRequest
-	(*ProbeTargetRequest)(nil),     // 60: splitkv.v1.ProbeTargetRequest
-	(*SetReplicasResponse)(nil),    // 61: splitkv.v1.SetReplicasResponse
-	(*SetArchiveResponse)(nil),     // 62: splitkv.v1.SetArchiveResponse
-	(*SplitShardResponse)(nil),     // 63: splitkv.v1.SplitShardResponse
-	(*RecoverShardsResponse)(nil),  // 64: splitkv.v1.RecoverShardsResponse
-	(*WritePieceResponse)(nil),     // 65: splitkv.v1.WritePieceResponse
-	(*VerifyPieceResponse)(nil),    // 66: splitkv.v1.VerifyPieceResponse
-	(*LoadSectionResponse)(nil),    // 67: splitkv.v1.LoadSectionResponse
-	(*ProbeTargetResponse)(nil),    // 68: splitkv.v1.ProbeTargetResponse
+	(*MergeShardsRequest)(nil),     // 56: splitkv.v1.MergeShardsRequest
+	(*KeepBoundariesRequest)(nil),  // 57: splitkv.v1.KeepBoundariesRequest
+	(*SetCopyRateRequest)(nil),     // 58: splitkv.v1.SetCopyRateRequest
+	(*RecoverShardsRequest)(nil),   // 59: splitkv.v1.RecoverShardsRequest
+	(*VerifyPieceRequest)(nil),     // 60: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),     // 61: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),     // 62: splitkv.v1.ProbeTargetRequest
+	(*SetReplicasResponse)(nil),    // 63: splitkv.v1.SetReplicasResponse
+	(*SetArchiveResponse)(nil),     // 64: splitkv.v1.SetArchiveResponse
+	(*SplitShardResponse)(nil),     // 65: splitkv.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),    // 66: splitkv.v1.MergeShardsResponse
+	(*KeepBoundariesResponse)(nil), // 67: splitkv.v1.KeepBoundariesResponse
+	(*RecoverShardsResponse)(nil),  // 68: splitkv.v1.RecoverShardsResponse
+	(*WritePieceResponse)(nil),     // 69: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),    // 70: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),    // 71: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),    // 72: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -3080,53 +3096,57 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	54, // 38: splitkv.v1.Admin.SetArchive:input_type -> splitkv.v1.SetArchiveRequest
 	16, // 39: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
 	55, // 40: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	18, // 41: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	20, // 42: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	24, // 43: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	22, // 44: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	56, // 45: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	26, // 46: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	27, // 47: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	28, // 48: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	30, // 49: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	32, // 50: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	57, // 51: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
-	38, // 52: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	40, // 53: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	58, // 54: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
-	59, // 55: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
-	60, // 56: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	34, // 57: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	36, // 58: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 59: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 60: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 61: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	13, // 62: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	15, // 63: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	61, // 64: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
-	62, // 65: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
-	17, // 66: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	63, // 67: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	19, // 68: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	21, // 69: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	25, // 70: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	19, // 71: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 72: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	42, // 73: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	42, // 74: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	29, // 75: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	31, // 76: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	33, // 77: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	64, // 78: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
-	39, // 79: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	65, // 80: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	66, // 81: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
-	67, // 82: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
-	68, // 83: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	35, // 84: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	37, // 85: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	59, // [59:86] is the sub-list for method output_type
-	32, // [32:59] is the sub-list for method input_type
+	56, // 41: splitkv.v1.Admin.MergeShards:input_type -> splitkv.v1.MergeShardsRequest
+	57, // 42: splitkv.v1.Admin.KeepBoundaries:input_type -> splitkv.v1.KeepBoundariesRequest
+	18, // 43: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	20, // 44: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	24, // 45: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	22, // 46: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	58, // 47: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	26, // 48: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	27, // 49: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	28, // 50: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	30, // 51: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	32, // 52: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	59, // 53: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
+	38, // 54: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	40, // 55: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	60, // 56: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	61, // 57: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	62, // 58: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	34, // 59: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	36, // 60: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 61: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 62: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 63: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	13, // 64: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	15, // 65: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	63, // 66: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
+	64, // 67: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
+	17, // 68: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	65, // 69: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	66, // 70: splitkv.v1.Admin.MergeShards:output_type -> splitkv.v1.MergeShardsResponse
+	67, // 71: splitkv.v1.Admin.KeepBoundaries:output_type -> splitkv.v1.KeepBoundariesResponse
+	19, // 72: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	21, // 73: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	25, // 74: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	19, // 75: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 76: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	42, // 77: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	42, // 78: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	29, // 79: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	31, // 80: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	33, // 81: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	68, // 82: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
+	39, // 83: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	69, // 84: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	70, // 85: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	71, // 86: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	72, // 87: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	35, // 88: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	37, // 89: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	61, // [61:90] is the sub-list for method output_type
+	32, // [32:61] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name

@@ -28,6 +28,8 @@ const (
 	Admin_SetArchive_FullMethodName     = "/splitkv.v1.Admin/SetArchive"
 	Admin_ListShards_FullMethodName     = "/splitkv.v1.Admin/ListShards"
 	Admin_SplitShard_FullMethodName     = "/splitkv.v1.Admin/SplitShard"
+	Admin_MergeShards_FullMethodName    = "/splitkv.v1.Admin/MergeShards"
+	Admin_KeepBoundaries_FullMethodName = "/splitkv.v1.Admin/KeepBoundaries"
 	Admin_GetSplit_FullMethodName       = "/splitkv.v1.Admin/GetSplit"
 	Admin_ListSplits_FullMethodName     = "/splitkv.v1.Admin/ListSplits"
 	Admin_ListEvents_FullMethodName     = "/splitkv.v1.Admin/ListEvents"
@@ -66,6 +68,10 @@ type AdminClient interface {
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 	// SplitShard returns once the split has begun.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
+	// MergeShards begins the merge of two adjacent shards, or else the next move that brings them to the same nodes.
+	MergeShards(ctx context.Context, in *MergeShardsRequest, opts ...grpc.CallOption) (*MergeShardsResponse, error)
+	// KeepBoundaries keeps placement from merging shards at the present boundaries of a range.
+	KeepBoundaries(ctx context.Context, in *KeepBoundariesRequest, opts ...grpc.CallOption) (*KeepBoundariesResponse, error)
 	GetSplit(ctx context.Context, in *GetSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*ListSplitsResponse, error)
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
@@ -193,6 +199,26 @@ func (c *adminClient) SplitShard(ctx context.Context, in *SplitShardRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitShardResponse)
 	err := c.cc.Invoke(ctx, Admin_SplitShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) MergeShards(ctx context.Context, in *MergeShardsRequest, opts ...grpc.CallOption) (*MergeShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeShardsResponse)
+	err := c.cc.Invoke(ctx, Admin_MergeShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) KeepBoundaries(ctx context.Context, in *KeepBoundariesRequest, opts ...grpc.CallOption) (*KeepBoundariesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeepBoundariesResponse)
+	err := c.cc.Invoke(ctx, Admin_KeepBoundaries_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -424,6 +450,10 @@ type AdminServer interface {
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	// SplitShard returns once the split has begun.
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
+	// MergeShards begins the merge of two adjacent shards, or else the next move that brings them to the same nodes.
+	MergeShards(context.Context, *MergeShardsRequest) (*MergeShardsResponse, error)
+	// KeepBoundaries keeps placement from merging shards at the present boundaries of a range.
+	KeepBoundaries(context.Context, *KeepBoundariesRequest) (*KeepBoundariesResponse, error)
 	GetSplit(context.Context, *GetSplitRequest) (*GetSplitResponse, error)
 	ListSplits(context.Context, *ListSplitsRequest) (*ListSplitsResponse, error)
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
@@ -493,6 +523,12 @@ func (UnimplementedAdminServer) ListShards(context.Context, *ListShardsRequest) 
 }
 func (UnimplementedAdminServer) SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitShard not implemented")
+}
+func (UnimplementedAdminServer) MergeShards(context.Context, *MergeShardsRequest) (*MergeShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeShards not implemented")
+}
+func (UnimplementedAdminServer) KeepBoundaries(context.Context, *KeepBoundariesRequest) (*KeepBoundariesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeepBoundaries not implemented")
 }
 func (UnimplementedAdminServer) GetSplit(context.Context, *GetSplitRequest) (*GetSplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSplit not implemented")
@@ -727,6 +763,42 @@ func _Admin_SplitShard_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SplitShard(ctx, req.(*SplitShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_MergeShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MergeShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MergeShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MergeShards(ctx, req.(*MergeShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_KeepBoundaries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepBoundariesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).KeepBoundaries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_KeepBoundaries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).KeepBoundaries(ctx, req.(*KeepBoundariesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1076,6 +1148,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitShard",
 			Handler:    _Admin_SplitShard_Handler,
+		},
+		{
+			MethodName: "MergeShards",
+			Handler:    _Admin_MergeShards_Handler,
+		},
+		{
+			MethodName: "KeepBoundaries",
+			Handler:    _Admin_KeepBoundaries_Handler,
 		},
 		{
 			MethodName: "GetSplit",

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	codes "google.golang.org/grpc/codes"
@@ -82,4 +83,29 @@ func (p *ArchivePosition) SkipThrough(shard ids.ShardID, index ids.Index) *Archi
 	next.Index = uint64(index)
 	next.MissingSpans = append(next.MissingSpans, &ArchivePosition_Span{ShardId: uint64(shard), AfterIndex: p.Index, ThroughIndex: next.Index})
 	return next
+}
+
+// MergeArchivePositions returns the position of a merge's child, whose log begins after index. Each parent's
+// has been advanced to its cutover by SkipThrough, or is nil.
+func MergeArchivePositions(index ids.Index, left, right *ArchivePosition) *ArchivePosition {
+	if left == nil && right == nil {
+		return nil
+	}
+	merged := &ArchivePosition{ArchiveId: max(left.GetArchiveId(), right.GetArchiveId()), Index: uint64(index), SinceIndex: uint64(index)}
+	for _, parent := range []*ArchivePosition{left, right} {
+		for _, span := range parent.GetMissingSpans() {
+			if parent.ArchiveId == merged.ArchiveId && !slices.ContainsFunc(merged.MissingSpans, func(other *ArchivePosition_Span) bool {
+				return other.ShardId == span.ShardId && other.AfterIndex <= span.AfterIndex && other.ThroughIndex >= span.ThroughIndex
+			}) {
+				merged.MissingSpans = append(merged.MissingSpans, span)
+			}
+		}
+	}
+	if left.HasBase() && right.HasBase() && left.ArchiveId == right.ArchiveId {
+		// The indexes of two logs cannot be compared. With the lowest, every missing entry counts as one that follows a base.
+		merged.SinceIndex, merged.BaseIndex, merged.BaseTimeMicros = 1, 1, min(left.BaseTimeMicros, right.BaseTimeMicros)
+		merged.RestorableTimeMicros = min(left.RestorableTimeMicros, right.RestorableTimeMicros)
+		merged.RestorableSinceMicros = max(left.RestorableSinceMicros, right.RestorableSinceMicros)
+	}
+	return merged
 }

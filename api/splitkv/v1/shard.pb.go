@@ -270,7 +270,9 @@ type Split struct {
 	// the one term of the parent in which it can begin, or zero if that is unknown.
 	AllocationTerm uint64 `protobuf:"varint,20,opt,name=allocation_term,json=allocationTerm,proto3" json:"allocation_term,omitempty"`
 	// Only in a merge: the index after which the child's log begins, above all entries of both parents.
-	ChildIndex    uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
+	ChildIndex uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
+	// Placement may undo this split, once its children are small and cold.
+	Reversible    bool `protobuf:"varint,191,opt,name=reversible,proto3" json:"reversible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *Split) GetChildIndex() uint64 {
 		return x.ChildIndex
 	}
 	return 0
+}
+
+func (x *Split) GetReversible() bool {
+	if x != nil {
+		return x.Reversible
+	}
+	return false
 }
 
 // SplitProgress is one replica's view of a running split.
@@ -984,8 +993,10 @@ type ShardStatus struct {
 	AgeSeconds float32 `protobuf:"fixed32,11,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Why this leader gave up its last move, if it did.
 	MoveFailureReason string `protobuf:"bytes,15,opt,name=move_failure_reason,json=moveFailureReason,proto3" json:"move_failure_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An automatic split has made the shard's first key a boundary, which placement may remove again.
+	StartIsAutomatic bool `protobuf:"varint,190,opt,name=start_is_automatic,json=startIsAutomatic,proto3" json:"start_is_automatic,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1100,6 +1111,13 @@ func (x *ShardStatus) GetMoveFailureReason() string {
 		return x.MoveFailureReason
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetStartIsAutomatic() bool {
+	if x != nil {
+		return x.StartIsAutomatic
+	}
+	return false
 }
 
 type SplitShardRequest struct {
@@ -1279,6 +1297,204 @@ func (x *SplitShardResponse) GetEstimatedSeconds() float64 {
 	return 0
 }
 
+type MergeShardsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard that is merged with the one before it.
+	ShardId uint64 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// If set, the call fails unless this is the one before it.
+	PreviousShardId uint64 `protobuf:"varint,2,opt,name=previous_shard_id,json=previousShardId,proto3" json:"previous_shard_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MergeShardsRequest) Reset() {
+	*x = MergeShardsRequest{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardsRequest) ProtoMessage() {}
+
+func (x *MergeShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardsRequest.ProtoReflect.Descriptor instead.
+func (*MergeShardsRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeShardsRequest) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *MergeShardsRequest) GetPreviousShardId() uint64 {
+	if x != nil {
+		return x.PreviousShardId
+	}
+	return 0
+}
+
+// MergeShardsResponse has one of its fields.
+type MergeShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// GetSplit and AbortSplit take its ID.
+	Merge *Split `protobuf:"bytes,1,opt,name=merge,proto3" json:"merge,omitempty"`
+	// This shard is moving a replica. Repeat the call once the move has ended.
+	MovingShard   *ShardStatus `protobuf:"bytes,2,opt,name=moving_shard,json=movingShard,proto3" json:"moving_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardsResponse) Reset() {
+	*x = MergeShardsResponse{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardsResponse) ProtoMessage() {}
+
+func (x *MergeShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardsResponse.ProtoReflect.Descriptor instead.
+func (*MergeShardsResponse) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MergeShardsResponse) GetMerge() *Split {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *MergeShardsResponse) GetMovingShard() *ShardStatus {
+	if x != nil {
+		return x.MovingShard
+	}
+	return nil
+}
+
+type KeepBoundariesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both bounds are inclusive. An empty end means no upper bound.
+	Start         []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepBoundariesRequest) Reset() {
+	*x = KeepBoundariesRequest{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepBoundariesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepBoundariesRequest) ProtoMessage() {}
+
+func (x *KeepBoundariesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepBoundariesRequest.ProtoReflect.Descriptor instead.
+func (*KeepBoundariesRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeepBoundariesRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeepBoundariesRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type KeepBoundariesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepBoundariesResponse) Reset() {
+	*x = KeepBoundariesResponse{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepBoundariesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepBoundariesResponse) ProtoMessage() {}
+
+func (x *KeepBoundariesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepBoundariesResponse.ProtoReflect.Descriptor instead.
+func (*KeepBoundariesResponse) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{12}
+}
+
 type SetCopyRateRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	SplitId            uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
@@ -1289,7 +1505,7 @@ type SetCopyRateRequest struct {
 
 func (x *SetCopyRateRequest) Reset() {
 	*x = SetCopyRateRequest{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1517,7 @@ func (x *SetCopyRateRequest) String() string {
 func (*SetCopyRateRequest) ProtoMessage() {}
 
 func (x *SetCopyRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1530,7 @@ func (x *SetCopyRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopyRateRequest.ProtoReflect.Descriptor instead.
 func (*SetCopyRateRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetCopyRateRequest) GetSplitId() uint64 {
@@ -1351,7 +1567,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1579,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1592,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verification) GetNodeId() uint64 {
@@ -1440,7 +1656,7 @@ type Split_Parent struct {
 
 func (x *Split_Parent) Reset() {
 	*x = Split_Parent{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1668,7 @@ func (x *Split_Parent) String() string {
 func (*Split_Parent) ProtoMessage() {}
 
 func (x *Split_Parent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1718,7 @@ type Split_Child struct {
 
 func (x *Split_Child) Reset() {
 	*x = Split_Child{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1730,7 @@ func (x *Split_Child) String() string {
 func (*Split_Child) ProtoMessage() {}
 
 func (x *Split_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[12]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1772,7 @@ var File_api_splitkv_v1_shard_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/shard.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xf3\a\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\x94\b\n" +
 	"\x05Split\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x04R\bparentId\x12+\n" +
@@ -1581,7 +1797,10 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\bchildren\x18\x13 \x03(\v2\x17.splitkv.v1.Split.ChildR\bchildren\x12'\n" +
 	"\x0fallocation_term\x18\x14 \x01(\x04R\x0eallocationTerm\x12 \n" +
 	"\vchild_index\x18\xbe\x01 \x01(\x04R\n" +
-	"childIndex\x1ab\n" +
+	"childIndex\x12\x1f\n" +
+	"\n" +
+	"reversible\x18\xbf\x01 \x01(\bR\n" +
+	"reversible\x1ab\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1650,7 +1869,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12%\n" +
 	"\x0esnapshot_bytes\x18\x04 \x01(\x04R\rsnapshotBytes\x120\n" +
 	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\x12#\n" +
-	"\fdisconnected\x18\x82\x01 \x01(\bR\fdisconnected\"\x90\x04\n" +
+	"\fdisconnected\x18\x82\x01 \x01(\bR\fdisconnected\"\xbf\x04\n" +
 	"\vShardStatus\x12'\n" +
 	"\x05route\x18\x01 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12)\n" +
 	"\x04load\x18\x02 \x01(\v2\x15.splitkv.v1.ShardLoadR\x04load\x12#\n" +
@@ -1665,7 +1884,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	" \x01(\bR\bdegraded\x12\x1f\n" +
 	"\vage_seconds\x18\v \x01(\x02R\n" +
 	"ageSeconds\x12.\n" +
-	"\x13move_failure_reason\x18\x0f \x01(\tR\x11moveFailureReason\"\xfa\x01\n" +
+	"\x13move_failure_reason\x18\x0f \x01(\tR\x11moveFailureReason\x12-\n" +
+	"\x12start_is_automatic\x18\xbe\x01 \x01(\bR\x10startIsAutomatic\"\xfa\x01\n" +
 	"\x11SplitShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -1682,7 +1902,17 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\vload_shares\x18\x03 \x03(\x01R\n" +
 	"loadShares\x12+\n" +
 	"\x11estimated_seconds\x18\x04 \x01(\x01R\x10estimatedSecondsB\x12\n" +
-	"\x10_left_load_share\"b\n" +
+	"\x10_left_load_share\"[\n" +
+	"\x12MergeShardsRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12*\n" +
+	"\x11previous_shard_id\x18\x02 \x01(\x04R\x0fpreviousShardId\"z\n" +
+	"\x13MergeShardsResponse\x12'\n" +
+	"\x05merge\x18\x01 \x01(\v2\x11.splitkv.v1.SplitR\x05merge\x12:\n" +
+	"\fmoving_shard\x18\x02 \x01(\v2\x17.splitkv.v1.ShardStatusR\vmovingShard\"?\n" +
+	"\x15KeepBoundariesRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x18\n" +
+	"\x16KeepBoundariesResponse\"b\n" +
 	"\x12SetCopyRateRequest\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x121\n" +
 	"\x15copy_bytes_per_second\x18\x02 \x01(\x04R\x12copyBytesPerSecond\"\xc7\x01\n" +
@@ -1726,50 +1956,56 @@ func file_api_splitkv_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_splitkv_v1_shard_proto_goTypes = []any{
-	(Cut)(0),                   // 0: splitkv.v1.Cut
-	(SplitPhase)(0),            // 1: splitkv.v1.SplitPhase
-	(Resource)(0),              // 2: splitkv.v1.Resource
-	(Split_State)(0),           // 3: splitkv.v1.Split.State
-	(*Split)(nil),              // 4: splitkv.v1.Split
-	(*SplitProgress)(nil),      // 5: splitkv.v1.SplitProgress
-	(*HotPartition)(nil),       // 6: splitkv.v1.HotPartition
-	(*HotKey)(nil),             // 7: splitkv.v1.HotKey
-	(*ShardLoad)(nil),          // 8: splitkv.v1.ShardLoad
-	(*ReplicaStatus)(nil),      // 9: splitkv.v1.ReplicaStatus
-	(*ShardStatus)(nil),        // 10: splitkv.v1.ShardStatus
-	(*SplitShardRequest)(nil),  // 11: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil), // 12: splitkv.v1.SplitShardResponse
-	(*SetCopyRateRequest)(nil), // 13: splitkv.v1.SetCopyRateRequest
-	(*Verification)(nil),       // 14: splitkv.v1.Verification
-	(*Split_Parent)(nil),       // 15: splitkv.v1.Split.Parent
-	(*Split_Child)(nil),        // 16: splitkv.v1.Split.Child
-	(*Route)(nil),              // 17: splitkv.v1.Route
-	(*Shard)(nil),              // 18: splitkv.v1.Shard
+	(Cut)(0),                       // 0: splitkv.v1.Cut
+	(SplitPhase)(0),                // 1: splitkv.v1.SplitPhase
+	(Resource)(0),                  // 2: splitkv.v1.Resource
+	(Split_State)(0),               // 3: splitkv.v1.Split.State
+	(*Split)(nil),                  // 4: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 5: splitkv.v1.SplitProgress
+	(*HotPartition)(nil),           // 6: splitkv.v1.HotPartition
+	(*HotKey)(nil),                 // 7: splitkv.v1.HotKey
+	(*ShardLoad)(nil),              // 8: splitkv.v1.ShardLoad
+	(*ReplicaStatus)(nil),          // 9: splitkv.v1.ReplicaStatus
+	(*ShardStatus)(nil),            // 10: splitkv.v1.ShardStatus
+	(*SplitShardRequest)(nil),      // 11: splitkv.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),     // 12: splitkv.v1.SplitShardResponse
+	(*MergeShardsRequest)(nil),     // 13: splitkv.v1.MergeShardsRequest
+	(*MergeShardsResponse)(nil),    // 14: splitkv.v1.MergeShardsResponse
+	(*KeepBoundariesRequest)(nil),  // 15: splitkv.v1.KeepBoundariesRequest
+	(*KeepBoundariesResponse)(nil), // 16: splitkv.v1.KeepBoundariesResponse
+	(*SetCopyRateRequest)(nil),     // 17: splitkv.v1.SetCopyRateRequest
+	(*Verification)(nil),           // 18: splitkv.v1.Verification
+	(*Split_Parent)(nil),           // 19: splitkv.v1.Split.Parent
+	(*Split_Child)(nil),            // 20: splitkv.v1.Split.Child
+	(*Route)(nil),                  // 21: splitkv.v1.Route
+	(*Shard)(nil),                  // 22: splitkv.v1.Shard
 }
 var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Split.cut:type_name -> splitkv.v1.Cut
 	3,  // 1: splitkv.v1.Split.state:type_name -> splitkv.v1.Split.State
-	15, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
-	16, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
+	19, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
+	20, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
 	1,  // 4: splitkv.v1.SplitProgress.phase:type_name -> splitkv.v1.SplitPhase
 	6,  // 5: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
 	2,  // 6: splitkv.v1.ShardLoad.saturated_resource:type_name -> splitkv.v1.Resource
 	7,  // 7: splitkv.v1.ShardLoad.hot_keys:type_name -> splitkv.v1.HotKey
-	17, // 8: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
+	21, // 8: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
 	8,  // 9: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
 	9,  // 10: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
 	4,  // 11: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
 	5,  // 12: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
 	0,  // 13: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
 	4,  // 14: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
-	18, // 15: splitkv.v1.Split.Parent.shard:type_name -> splitkv.v1.Shard
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 15: splitkv.v1.MergeShardsResponse.merge:type_name -> splitkv.v1.Split
+	10, // 16: splitkv.v1.MergeShardsResponse.moving_shard:type_name -> splitkv.v1.ShardStatus
+	22, // 17: splitkv.v1.Split.Parent.shard:type_name -> splitkv.v1.Shard
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_shard_proto_init() }
@@ -1786,7 +2022,7 @@ func file_api_splitkv_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_shard_proto_rawDesc), len(file_api_splitkv_v1_shard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

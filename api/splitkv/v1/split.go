@@ -37,6 +37,14 @@ func (s *Split) ListChildIDs() (childIDs []ids.ShardID) {
 // IsMerge accepts a nil record.
 func (s *Split) IsMerge() bool { return len(s.GetParents()) == 2 }
 
+// GetNoun returns "split" or "merge".
+func (s *Split) GetNoun() string {
+	if s.IsMerge() {
+		return "merge"
+	}
+	return "split"
+}
+
 // HasParent reports whether the children of s replace shard id.
 func (s *Split) HasParent(id ids.ShardID) bool {
 	return s.GetParentId() == uint64(id) || s.HasRightParent(id)

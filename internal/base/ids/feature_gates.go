@@ -60,8 +60,8 @@ const (
 	// FeaturePrefixRestore allows the fences of a restore. The links that it checks belong to FeatureTransactions.
 	FeaturePrefixRestore = Feature(ClusterVersion3)
 
-	// FeatureMerge allows a split's record to have two parents.
-	FeatureMerge = Feature(DevelopmentClusterVersion)
+	// FeatureMerge allows a split's record to have two parents, and a boundary to be marked as automatic.
+	FeatureMerge = Feature(ClusterVersion3)
 )
 
 // Allows reports whether a cluster at version v may use feature.

@@ -71,6 +71,14 @@ func (r Range) Intersect(other Range) Range {
 	return r
 }
 
+// IncludeEnd returns r with the key End too.
+func (r Range) IncludeEnd() Range {
+	if len(r.End) > 0 {
+		r.End = Successor(r.End)
+	}
+	return r
+}
+
 // Split divides r into the keys before key and the rest.
 func (r Range) Split(key []byte) (left, right Range) {
 	return Range{r.Start, key}, Range{key, r.End}

@@ -52,7 +52,7 @@ func TestChainsAndRetentionSpanDirectories(t *testing.T) {
 func TestSegmentOfOtherClusterOrNameIsCorrupt(t *testing.T) {
 	store := &objectstoretest.MemoryStore{}
 	archive := &Archive{store, "cluster"}
-	name, _, err := archive.WriteSegment(t.Context(), 2, []*raftpb.Entry{{Index: new(uint64(8))}}, nil)
+	name, _, err := archive.WriteSegment(t.Context(), 2, []*raftpb.Entry{{Index: new(uint64(8))}}, Cutover{})
 	require.NoError(t, err)
 	data, err := archive.readChecksummed(t.Context(), name.String())
 	require.NoError(t, err)

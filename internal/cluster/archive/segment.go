@@ -50,15 +50,24 @@ func parseSegmentName(shard ids.ShardID, directory, file string) (name SegmentNa
 // Segment is a decoded statepb.ArchiveSegment.
 type Segment struct {
 	Commands []statemachine.Command
-	Children []*pb.Shard
+	Cutover
 }
 
-// WriteSegment uploads at least one committed entry. children must be set if the last is a cutover.
+// Cutover says where a shard's keys continue after its last entry. It is zero for any other entry.
+type Cutover struct {
+	Children []*pb.Shard
+	// ChildIndex is zero for a split, whose children continue the numbering. The log of a merge's child begins after it.
+	ChildIndex ids.Index
+}
+
+// WriteSegment uploads at least one committed entry. cutover describes the last.
 func (a *Archive) WriteSegment(
-	ctx context.Context, shard ids.ShardID, entries []*raftpb.Entry, children []*pb.Shard,
+	ctx context.Context, shard ids.ShardID, entries []*raftpb.Entry, cutover Cutover,
 ) (name SegmentName, byteCount int, err error) {
 	name = SegmentName{Shard: shard, After: ids.Index(entries[0].GetIndex() - 1), Through: ids.Index(entries[len(entries)-1].GetIndex())}
-	segment := &statepb.ArchiveSegment{ClusterId: a.ClusterID, ShardId: uint64(shard), AfterIndex: uint64(name.After), Children: children}
+	segment := &statepb.ArchiveSegment{
+		ClusterId: a.ClusterID, ShardId: uint64(shard), AfterIndex: uint64(name.After), Children: cutover.Children, ChildIndex: uint64(cutover.ChildIndex),
+	}
 	for _, entry := range entries {
 		command, err := statemachine.DecodeCommand(entry)
 		if err != nil {
@@ -92,7 +101,7 @@ func (a *Archive) decodeSegment(name SegmentName, data []byte) (*Segment, error)
 		return nil, newCorruptionError(name.String(), fmt.Sprintf("it holds %d entries after index %d of shard %d of cluster %.100q",
 			len(stored.Entries), stored.AfterIndex, stored.ShardId, stored.ClusterId))
 	}
-	segment := &Segment{Children: stored.Children, Commands: make([]statemachine.Command, len(stored.Entries))}
+	segment := &Segment{Cutover: Cutover{stored.Children, ids.Index(stored.ChildIndex)}, Commands: make([]statemachine.Command, len(stored.Entries))}
 	for position, entry := range stored.Entries {
 		logged := &raftpb.Entry{Term: &entry.Term, Index: new(stored.AfterIndex + uint64(position) + 1), Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data}
 		var err error

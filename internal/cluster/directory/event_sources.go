@@ -67,6 +67,7 @@ func listNewVoters(previous, shard *pb.Shard) []*pb.Replica {
 
 func (l *leader) recordSplitEvent(split *pb.Split) {
 	if split.IsMerge() {
+		l.recordMergeEvent(split)
 		return
 	}
 	childIDs := split.ListChildIDs()
@@ -79,4 +80,12 @@ func (l *leader) recordSplitEvent(split *pb.Split) {
 		outcome = fmt.Sprintf("failed: split %d aborted: %s", split.Id, split.AbortReason)
 	}
 	l.events.endAction(action, outcome)
+}
+
+func (l *leader) recordMergeEvent(merge *pb.Split) {
+	outcome := fmt.Sprintf("done: merge %d made shard %d", merge.Id, merge.LeftId)
+	if merge.State == pb.Split_STATE_ABORTED {
+		outcome = fmt.Sprintf("failed: merge %d aborted: %s", merge.Id, merge.AbortReason)
+	}
+	l.events.endAction(placement.Action{Kind: placement.MergeShards, Shard: ids.ShardID(merge.ParentId), Next: ids.ShardID(merge.Parents[1].Id)}, outcome)
 }

@@ -190,6 +190,7 @@ func (l *leader) isViewComplete(now time.Duration) bool {
 func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 	cluster := &placement.Cluster{
 		Frozen:      l.settings.AutomationFrozen,
+		Merge:       l.service.options.Config.Merge,
 		Replication: l.settings.Replication,
 		Nodes:       make([]placement.Node, len(l.registry.members)),
 		Shards:      make([]placement.Shard, len(l.shards.records.values)),
@@ -202,12 +203,13 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 	for index, record := range l.shards.records.values {
 		status := record.status
 		cluster.Shards[index] = placement.Shard{
-			Shard:     status.Route.Shard,
-			Leader:    l.getLeaderID(record, now),
-			Load:      status.Load,
-			Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING,
-			LastSplit: status.Split,
-			Progress:  status.Replicas,
+			Shard:            status.Route.Shard,
+			Leader:           l.getLeaderID(record, now),
+			Load:             status.Load,
+			Splitting:        status.Split.GetState() == pb.Split_STATE_RUNNING,
+			LastSplit:        status.Split,
+			StartIsAutomatic: status.StartIsAutomatic,
+			Progress:         status.Replicas,
 		}
 	}
 	return cluster

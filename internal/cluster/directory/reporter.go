@@ -98,6 +98,7 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 	return old == nil ||
 		old.Route.Shard.Generation != current.Route.Shard.Generation || old.Route.Term != current.Route.Term ||
 		old.Split.GetId() != current.Split.GetId() || old.Split.GetState() != current.Split.GetState() ||
+		old.StartIsAutomatic != current.StartIsAutomatic ||
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
 		placement.IsShardSaturated(old.Load) != placement.IsShardSaturated(current.Load) ||
 		old.Load.GetSaturated() != current.Load.GetSaturated() ||

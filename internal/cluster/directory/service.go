@@ -41,6 +41,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -95,6 +96,8 @@ type Config struct {
 	DeadNodeTimeout time.Duration
 	// MaxAutomaticSplits bounds the automatic splits that run at once in the cluster.
 	MaxAutomaticSplits int
+	// Merge says when placement undoes an automatic split.
+	Merge placement.MergePolicy
 }
 
 // Options holds the dependencies of a Service.
@@ -154,6 +157,7 @@ func New(options Options) (*Service, error) {
 }
 
 func newService(options Options, state *directorypb.State) *Service {
+	options.Config.Merge.Delay = cmp.Or(options.Config.Merge.Delay, placement.DefaultMergeDelay)
 	options.Config.DeadNodeTimeout = cmp.Or(options.Config.DeadNodeTimeout, DefaultDeadNodeTimeout)
 	options.Config.MaxAutomaticSplits = cmp.Or(options.Config.MaxAutomaticSplits, DefaultMaxAutomaticSplits)
 	s := &Service{options: options, selfID: ids.NodeID(options.Self.Id), queue: env.NewQueue(options.Runtime)}

@@ -63,7 +63,7 @@ func (h *splitHistory) countAutomatic(excluded ids.ShardID, now time.Duration) i
 		split := state.split
 		isRunning := split.State == pb.Split_STATE_RUNNING ||
 			split.State == pb.Split_STATE_UNSPECIFIED && now < state.beginDeadline
-		if isRunning && split.Automatic && ids.ShardID(split.ParentId) != excluded {
+		if isRunning && split.Automatic && !split.IsMerge() && ids.ShardID(split.ParentId) != excluded {
 			parents[split.ParentId] = true
 		}
 	}

@@ -9,11 +9,12 @@
 //  1. Repair: replace replicas on dead or draining nodes, reach three voters,
 //     and separate voters that share a machine or zone.
 //  2. Relief: split the hot shards of saturated nodes, and spread the work.
-//  3. Balance: even out bytes, replica counts, and then leader counts.
+//  3. Merge: undo the automatic splits whose children are small and cold.
+//  4. Balance: even out bytes, replica counts, and then leader counts.
 //
 // The rules cannot oscillate under a steady load, because no rule worsens the
 // measure of a rule above it and each improves its own: the number of defects,
-// then the sums of squares of each node's work, bytes, replicas and leaders.
+// then the sum of squares of each node's work, the number of shards, and those sums for bytes, replicas and leaders.
 //
 // Controller adds what needs memory: operations in flight, back-off, the capacity
 // of saturated nodes, the budget of commands, and shards that an operator has placed.
@@ -53,6 +54,10 @@ type Cluster struct {
 	Frozen bool
 	// Replication gives the number of voters that each shard has, given enough nodes. It may be nil.
 	Replication *pb.ReplicationPolicy
+	Merge       MergePolicy
+
+	// mergePairs, which the Controller fills in, are due, in key order.
+	mergePairs []mergePair
 }
 
 // Node is one node as last reported.
@@ -102,6 +107,8 @@ type Shard struct {
 	// LastSplit may be the one that created the shard.
 	LastSplit *pb.Split
 	Progress  []*pb.ReplicaStatus
+	// StartIsAutomatic is that of pb.ShardStatus.
+	StartIsAutomatic bool
 
 	// The Controller fills in the rest.
 
@@ -147,6 +154,7 @@ const (
 	CancelMove     Kind = "cancel"
 	TransferLeader Kind = "transfer"
 	SplitShard     Kind = "split"
+	MergeShards    Kind = "merge"
 )
 
 // Reason names the rule that chose an Action.
@@ -167,6 +175,7 @@ const (
 	ReasonDiskSpace    Reason = "disk space"
 	ReasonBalance      Reason = "balance"
 	ReasonScatter      Reason = "scatter"
+	ReasonCold         Reason = "small and cold"
 )
 
 // Action is one decision about one shard.
@@ -177,6 +186,8 @@ type Action struct {
 	Reason   Reason
 	// PartCount is the number of children of a split.
 	PartCount int
+	// Next is the right parent of a merge.
+	Next ids.ShardID
 	// Source sends a move's snapshot. If it is zero, the leader chooses.
 	Source ids.NodeID
 	// IsUrgent means that a backlog grows until the move has ended.
@@ -190,6 +201,8 @@ func (a Action) Describe() string {
 	switch {
 	case a.Kind == SplitShard:
 		return fmt.Sprintf("split into %d", a.PartCount)
+	case a.Kind == MergeShards:
+		return fmt.Sprintf("merge with shard %d", a.Next)
 	case a.Kind == TransferLeader:
 		return fmt.Sprintf("change the leader from node %d to node %d", a.From, a.To)
 	case a.Kind == CancelMove:
@@ -217,6 +230,8 @@ func (a Action) Command() *peerpb.Command {
 		command.Action = &peerpb.Command_Move{Move: move}
 	case SplitShard:
 		command.Action = &peerpb.Command_AutomaticSplitPartCount{AutomaticSplitPartCount: uint32(a.PartCount)}
+	case MergeShards:
+		command.Action = &peerpb.Command_Merge{Merge: &peerpb.Merge{RightShardId: uint64(a.Next), Automatic: true}}
 	case CancelMove:
 		command.Action = &peerpb.Command_Move{Move: &peerpb.Move{Cancel: true}}
 	case TransferLeader:

@@ -47,6 +47,8 @@ type Controller struct {
 	coreCapacity coreCapacity
 	// leaderlessStarts holds since when each shard has had no leader.
 	leaderlessStarts map[ids.ShardID]time.Duration
+	// coldStarts holds, for each automatic boundary, since when its two shards could merge.
+	coldStarts map[string]time.Duration
 }
 
 // NewController returns a Controller with no history.
@@ -60,6 +62,7 @@ func NewController() *Controller {
 // and calls Fail if it is refused. Decide annotates cluster.
 func (c *Controller) Decide(now time.Duration, cluster *Cluster) []Action {
 	c.observeCluster(now, cluster)
+	c.updateMergePairs(now, cluster)
 	actions := c.begin(now, cluster, decide(cluster, c.budget.getAvailableCount(now, cluster)))
 	c.scatters = slices.DeleteFunc(c.scatters, func(scope keys.Range) bool {
 		p := newPlanner(cluster)

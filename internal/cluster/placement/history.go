@@ -221,7 +221,7 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 	hasFailed := now-action.startTime > startTimeout
 	var hasSucceeded bool
 	switch action.Kind {
-	case SplitShard: // A parent that has split is no longer listed.
+	case SplitShard, MergeShards: // A parent that has cut over is no longer listed.
 		hasFailed = hasFailed && !s.Splitting
 	case TransferLeader:
 		if hasSucceeded = s.Leader == action.To; hasSucceeded {

@@ -69,6 +69,7 @@ func decide(cluster *Cluster, commandLimit int) []Action {
 		p.relieve()
 		p.setSlotLimits(false)
 		p.freeDiskSpace()
+		p.mergeColdShards(cluster)
 		p.balance()
 	}
 	return p.actions

@@ -120,7 +120,45 @@ func (v *clusterView) listOwners() (owners []*pb.Shard) {
 			}
 		}
 	}
-	return owners
+	var parts []*pb.Shard
+	for _, owner := range owners {
+		parts = append(parts, v.divideAmongAncestors(owner)...)
+	}
+	return parts
+}
+
+// divideAmongAncestors returns owner in parts, if it descends from a merge whose parents are the newest replicas that have survived.
+func (v *clusterView) divideAmongAncestors(owner *pb.Shard) (parts []*pb.Shard) {
+	isRunning := func(replica *recoverypb.ReplicaState) bool {
+		return replica.Status == recoverypb.ReplicaState_STATUS_RUNNING
+	}
+	if slices.ContainsFunc(v.byShard[owner.ShardID()], isRunning) {
+		return []*pb.Shard{owner}
+	}
+	var bounds [][]byte
+	newestID := v.findMostAdvanced(owner).GetShard().GetId()
+	for _, replica := range v.replicas {
+		if id := replica.Shard.Id; newestID < id && id < owner.Id && isRunning(replica) && SharesKeys(replica.Shard, owner) && v.mayHoldRows(replica, owner) {
+			bounds = append(bounds, replica.Shard.Start, replica.Shard.End)
+		}
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	for _, bound := range bounds {
+		if owner.Range().Contains(bound) && !bytes.Equal(bound, owner.Start) {
+			rest := owner.CloneVT()
+			owner.End, rest.Start = bound, bound
+			parts, owner = append(parts, owner), rest
+		}
+	}
+	return append(parts, owner)
+}
+
+// mayHoldRows takes a replica of owner or of an ancestor. One of an ancestor counts if it is a member that lags, or if an
+// earlier recovery has left it. Any other may have left long ago. A merge changes the replica IDs of its right parent,
+// but a voter that has come by a move has had a store of its own.
+func (v *clusterView) mayHoldRows(replica *recoverypb.ReplicaState, owner *pb.Shard) bool {
+	member := owner.FindReplicaOnNode(ids.NodeID(replica.NodeId))
+	return replica.Shard.Id == owner.Id || member.GetReplicaId() == replica.ReplicaId || member.IsVoter() || v.isFenced(replica)
 }
 
 // SharesKeys reports whether both are the system shard, or are user shards that overlap.
@@ -153,12 +191,10 @@ func (v *clusterView) isFenced(replica *recoverypb.ReplicaState) bool {
 	return v.fence.ExcludesReplica(replica.Shard.ShardID(), ids.ReplicaID(replica.ReplicaId))
 }
 
-// listHolders returns the replicas that have owner's rows as of some time, the most advanced first. One of an
-// ancestor counts if it is a member that lags, or if an earlier recovery has left it. Any other may have left long ago.
+// listHolders returns the replicas that have owner's rows as of some time, the most advanced first.
 func (v *clusterView) listHolders(owner *pb.Shard) (holders []*recoverypb.ReplicaState) {
 	for _, replica := range v.replicas {
-		if SharesKeys(replica.Shard, owner) && replica.Shard.Range().Covers(owner.Range()) &&
-			(replica.Shard.Id == owner.Id || owner.FindReplica(ids.ReplicaID(replica.ReplicaId)).GetNodeId() == replica.NodeId || v.isFenced(replica)) {
+		if SharesKeys(replica.Shard, owner) && replica.Shard.Range().Covers(owner.Range()) && v.mayHoldRows(replica, owner) {
 			holders = append(holders, replica)
 		}
 	}
@@ -183,7 +219,7 @@ func (v *clusterView) selectShards(request *pb.RecoverShardsRequest) ([]*pb.Shar
 			selection = append(selection, route.Shard)
 		case isRepeated:
 		case route == nil:
-			return nil, status.Errorf(codes.NotFound, "shard %d owns no keys, because it has split or never existed; --all --dry-run lists the lost shards", id)
+			return nil, status.Errorf(codes.NotFound, "shard %d owns no keys, because it has split, merged or never existed; --all --dry-run lists the lost shards", id)
 		default:
 			return nil, newRefusal("shard %d is not lost: a majority of its voters is on nodes that answer", id)
 		}

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/capture"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -95,10 +96,16 @@ func (s *Service) openResolvedReader(ctx context.Context, request *pb.ReadShardR
 }
 
 func (s *Service) openBackupReader(ctx context.Context, request *pb.ReadShardRequest) (*kv.ShardReader, error) {
+	requested := keys.Range{Start: request.Start, End: request.End}
+	if requested.IsEmpty() || !keys.IsPartitionBoundary(request.End) {
+		return nil, status.Errorf(codes.InvalidArgument, "end is %.100q; expected a partition boundary after start", request.End)
+	}
 	reader, err := s.openResolvedReader(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	reader.Shard = reader.Shard.CloneVT()
+	reader.Shard.End = reader.Shard.Range().Intersect(requested).End
 	// The log time of an idle shard does not reach the expiry.
 	if now, isConfirmed := s.node.Load().ReadClusterTime(); isConfirmed && now > reader.MissingResultsExpiry {
 		reader.MissingResultsExpiry = 0

@@ -43,6 +43,8 @@ func describeRequest(request any) string {
 		if !request.DryRun {
 			return placement.Action{Kind: placement.SplitShard, PartCount: request.CountChildren()}.Describe()
 		}
+	case *pb.MergeShardsRequest:
+		return "merge with the previous shard"
 	case *pb.MoveShardRequest:
 		if request.Cancel {
 			return placement.Action{Kind: placement.CancelMove}.Describe()

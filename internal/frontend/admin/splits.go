@@ -240,7 +240,7 @@ func (s *Service) AbortSplit(ctx context.Context, request *pb.AbortSplitRequest)
 		return response, nil
 	case pb.Split_STATE_COMPLETED:
 		return nil, status.Errorf(codes.FailedPrecondition,
-			"split %d has completed, into shards %v, and cannot be aborted", split.Id, split.ListChildIDs())
+			"%s %d has completed, into shards %v, and cannot be aborted", split.GetNoun(), split.Id, split.ListChildIDs())
 	default:
 		return nil, cmp.Or(abortErr, status.Errorf(codes.Unavailable, "the abort of split %d has not taken effect yet", split.Id))
 	}

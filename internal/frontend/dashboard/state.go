@@ -69,15 +69,16 @@ type hotPartition struct {
 }
 
 type split struct {
-	ID          uint64        `json:"id"`
-	ParentID    uint64        `json:"parentID"`
-	ChildIDs    []ids.ShardID `json:"childIDs"`
-	Key         string        `json:"key"`
-	Cut         string        `json:"cut"`
-	State       string        `json:"state"`
-	AbortReason string        `json:"abortReason"`
-	Seconds     float64       `json:"seconds"`
-	Replicas    []progress    `json:"replicas"`
+	ID            uint64        `json:"id"`
+	ParentID      uint64        `json:"parentID"`
+	RightParentID uint64        `json:"rightParentID,omitempty"`
+	ChildIDs      []ids.ShardID `json:"childIDs"`
+	Key           string        `json:"key"`
+	Cut           string        `json:"cut"`
+	State         string        `json:"state"`
+	AbortReason   string        `json:"abortReason"`
+	Seconds       float64       `json:"seconds"`
+	Replicas      []progress    `json:"replicas"`
 }
 
 type progress struct {
@@ -160,7 +161,7 @@ func (s *state) addShard(status *pb.ShardStatus) {
 		SaturatedResource: formatResource(load.GetSaturatedResource()), Degraded: status.Degraded, Unmeasured: load.GetUnmeasured(),
 	}
 	s.Shards = append(s.Shards, added)
-	if added.Splitting {
+	if added.Splitting && !status.Split.HasRightParent(descriptor.ShardID()) {
 		s.RunningSplits = append(s.RunningSplits, newSplit(status.Split, status.SplitProgress))
 	}
 	for _, hot := range load.GetHotPartitions() {
@@ -176,6 +177,9 @@ func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 		ID: record.Id, ParentID: record.ParentId, ChildIDs: record.ListChildIDs(), Key: quoteKey(record.Key),
 		Cut: enumname.Format(cmp.Or(record.Cut, pb.Cut_CUT_LINK)), State: enumname.Format(record.State),
 		AbortReason: record.AbortReason,
+	}
+	if record.IsMerge() {
+		s.RightParentID = record.Parents[1].Id
 	}
 	if record.BeginTimeMicros != 0 {
 		s.Seconds = float64(max(0, record.EndTimeMicros-record.BeginTimeMicros)) / 1e6

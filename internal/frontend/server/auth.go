@@ -63,6 +63,8 @@ var accessTable = map[string]access{
 	pb.Admin_SetAutomation_FullMethodName:  operateAccess,
 	pb.Admin_SetArchive_FullMethodName:     operateAccess,
 	pb.Admin_SplitShard_FullMethodName:     operateAccess,
+	pb.Admin_MergeShards_FullMethodName:    operateAccess,
+	pb.Admin_KeepBoundaries_FullMethodName: operateAccess,
 	pb.Admin_AbortSplit_FullMethodName:     operateAccess,
 	pb.Admin_SetCopyRate_FullMethodName:    operateAccess,
 	pb.Admin_MoveShard_FullMethodName:      operateAccess,

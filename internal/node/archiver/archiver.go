@@ -50,8 +50,8 @@ type Log struct {
 	// Position is nil if the shard is not archived.
 	Position *pb.ArchivePosition
 	Through  ids.Index
-	// Children is set if Through is a cutover.
-	Children []*pb.Shard
+	// Cutover is set if Through is one.
+	Cutover archive.Cutover
 	// IsFinal means that this log will not grow.
 	IsLeader, IsFinal bool
 	Entries           interface {

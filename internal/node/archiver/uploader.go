@@ -84,11 +84,11 @@ func (s *step) uploadSegment(ctx context.Context, after ids.Index) (archive.Segm
 	if err != nil {
 		return archive.SegmentName{}, err
 	}
-	children, hasBacklog := s.Children, after+ids.Index(len(entries)) < s.Through
+	cutover, hasBacklog := s.Cutover, after+ids.Index(len(entries)) < s.Through
 	if hasBacklog {
-		children = nil
+		cutover = archive.Cutover{}
 	}
-	name, byteCount, err := s.archive.WriteSegment(ctx, s.Shard.ShardID(), entries, children)
+	name, byteCount, err := s.archive.WriteSegment(ctx, s.Shard.ShardID(), entries, cutover)
 	if err == nil {
 		s.uploadedBytes, s.hasBacklog = s.uploadedBytes+byteCount, s.hasBacklog || hasBacklog
 	}

@@ -101,7 +101,7 @@ func (g *Gateway) attemptCommand(
 		return
 	}
 	if route == nil {
-		done(newResult(codes.NotFound, "shard %d does not exist, or has split", shard))
+		done(newResult(codes.NotFound, "shard %d does not exist, or has split or merged", shard))
 		return
 	}
 	for _, node := range g.listCandidates(route, view, rejectionCount) {
@@ -123,7 +123,7 @@ func (g *Gateway) executeLocalCommand(command *peerpb.Command, done func(*peerpb
 	shard := ids.ShardID(command.ShardId)
 	switch local := g.GetReplica(shard); {
 	case g.HasSplit(shard):
-		done(newResult(codes.NotFound, "shard %d has split", shard))
+		done(newResult(codes.NotFound, "shard %d has split or merged", shard))
 	case local != nil:
 		local.ExecuteCommand(command, done)
 	default:

@@ -2622,6 +2622,7 @@ type Command struct {
 	//	*Command_AutomaticSplitPartCount
 	//	*Command_SetCopyRate
 	//	*Command_Merge
+	//	*Command_KeepStart
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2752,6 +2753,15 @@ func (x *Command) GetMerge() *Merge {
 	return nil
 }
 
+func (x *Command) GetKeepStart() bool {
+	if x != nil {
+		if x, ok := x.Action.(*Command_KeepStart); ok {
+			return x.KeepStart
+		}
+	}
+	return false
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -2792,6 +2802,10 @@ type Command_Merge struct {
 	Merge *Merge `protobuf:"bytes,190,opt,name=merge,proto3,oneof"`
 }
 
+type Command_KeepStart struct {
+	KeepStart bool `protobuf:"varint,191,opt,name=keep_start,json=keepStart,proto3,oneof"`
+}
+
 func (*Command_GetStatus) isCommand_Action() {}
 
 func (*Command_Split) isCommand_Action() {}
@@ -2809,6 +2823,8 @@ func (*Command_AutomaticSplitPartCount) isCommand_Action() {}
 func (*Command_SetCopyRate) isCommand_Action() {}
 
 func (*Command_Merge) isCommand_Action() {}
+
+func (*Command_KeepStart) isCommand_Action() {}
 
 // Merge begins the merge of the command's shard with the next one, which must be on the same nodes.
 type Merge struct {
@@ -4000,7 +4016,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fForwardProbe\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x89\x04\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeIdJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xab\x04\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +
@@ -4013,7 +4029,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"checksumId\x12=\n" +
 	"\x1aautomatic_split_part_count\x18\x0f \x01(\rH\x00R\x17automaticSplitPartCount\x12D\n" +
 	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRate\x12/\n" +
-	"\x05merge\x18\xbe\x01 \x01(\v2\x16.splitkv.peer.v1.MergeH\x00R\x05mergeB\b\n" +
+	"\x05merge\x18\xbe\x01 \x01(\v2\x16.splitkv.peer.v1.MergeH\x00R\x05merge\x12 \n" +
+	"\n" +
+	"keep_start\x18\xbf\x01 \x01(\bH\x00R\tkeepStartB\b\n" +
 	"\x06action\"K\n" +
 	"\x05Merge\x12$\n" +
 	"\x0eright_shard_id\x18\x01 \x01(\x04R\frightShardId\x12\x1c\n" +
@@ -4270,6 +4288,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Command_AutomaticSplitPartCount)(nil),
 		(*Command_SetCopyRate)(nil),
 		(*Command_Merge)(nil),
+		(*Command_KeepStart)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -846,6 +846,15 @@ func (m *Command_Merge) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_KeepStart) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_KeepStart)(nil)
+	}
+	r := new(Command_KeepStart)
+	r.KeepStart = m.KeepStart
+	return r
+}
+
 func (m *Merge) CloneVT() *Merge {
 	if m == nil {
 		return (*Merge)(nil)
@@ -2446,6 +2455,23 @@ func (this *Command_Merge) EqualVT(thatIface isCommand_Action) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_KeepStart) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_KeepStart)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.KeepStart != that.KeepStart {
+		return false
 	}
 	return true
 }
@@ -5403,6 +5429,25 @@ func (m *Command_Merge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_KeepStart) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_KeepStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.KeepStart {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xb
+	i--
+	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
 func (m *Merge) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7338,6 +7383,15 @@ func (m *Command_Merge) SizeVT() (n int) {
 		l = m.Merge.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_KeepStart) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Merge) SizeVT() (n int) {
@@ -13442,6 +13496,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_Merge{Merge: v}
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Action = &Command_KeepStart{KeepStart: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21332,6 +21407,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &Command_Merge{Merge: v}
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Action = &Command_KeepStart{KeepStart: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,7 +30,9 @@ type ArchiveSegment struct {
 	AfterIndex uint64                  `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	Entries    []*ArchiveSegment_Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Set if the last entry is the cutover of a split. Their logs continue its numbering.
-	Children      []*v1.Shard `protobuf:"bytes,5,rep,name=children,proto3" json:"children,omitempty"`
+	Children []*v1.Shard `protobuf:"bytes,5,rep,name=children,proto3" json:"children,omitempty"`
+	// For a merge, the child's log begins after this index instead.
+	ChildIndex    uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *ArchiveSegment) GetChildren() []*v1.Shard {
 	return nil
 }
 
+func (x *ArchiveSegment) GetChildIndex() uint64 {
+	if x != nil {
+		return x.ChildIndex
+	}
+	return 0
+}
+
 // As in Raft's log.
 type ArchiveSegment_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -165,7 +174,7 @@ var File_internal_protocol_statepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/statepb/archive.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\"\xa1\x02\n" +
+	"'internal/protocol/statepb/archive.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\"\xc3\x02\n" +
 	"\x0eArchiveSegment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x19\n" +
@@ -173,7 +182,9 @@ const file_internal_protocol_statepb_archive_proto_rawDesc = "" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12@\n" +
 	"\aentries\x18\x04 \x03(\v2&.splitkv.state.v1.ArchiveSegment.EntryR\aentries\x12-\n" +
-	"\bchildren\x18\x05 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\x1aC\n" +
+	"\bchildren\x18\x05 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\x12 \n" +
+	"\vchild_index\x18\xbe\x01 \x01(\x04R\n" +
+	"childIndex\x1aC\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

@@ -52,6 +52,7 @@ func (m *ArchiveSegment) CloneVT() *ArchiveSegment {
 	r.ClusterId = m.ClusterId
 	r.ShardId = m.ShardId
 	r.AfterIndex = m.AfterIndex
+	r.ChildIndex = m.ChildIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ArchiveSegment_Entry, len(rhs))
 		for k, v := range rhs {
@@ -159,6 +160,9 @@ func (this *ArchiveSegment) EqualVT(that *ArchiveSegment) bool {
 			}
 		}
 	}
+	if this.ChildIndex != that.ChildIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -248,6 +252,13 @@ func (m *ArchiveSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChildIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildIndex))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Children) > 0 {
 		for iNdEx := len(m.Children) - 1; iNdEx >= 0; iNdEx-- {
@@ -358,6 +369,9 @@ func (m *ArchiveSegment) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ChildIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -661,6 +675,25 @@ func (m *ArchiveSegment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildIndex", wireType)
+			}
+			m.ChildIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -982,6 +1015,25 @@ func (m *ArchiveSegment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildIndex", wireType)
+			}
+			m.ChildIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

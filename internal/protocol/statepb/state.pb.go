@@ -231,6 +231,10 @@ type Applied struct {
 	WatchLease       *WatchLease         `protobuf:"bytes,70,opt,name=watch_lease,json=watchLease,proto3" json:"watch_lease,omitempty"`
 	Archive          *v1.ArchivePosition `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	HybridTimeMicros int64               `protobuf:"varint,161,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
+	// Ascending boundaries that merges have removed while a load session had a receipt there.
+	ReceiptStarts [][]byte `protobuf:"bytes,190,rep,name=receipt_starts,json=receiptStarts,proto3" json:"receipt_starts,omitempty"`
+	// As in ShardStatus.
+	StartIsAutomatic bool `protobuf:"varint,191,opt,name=start_is_automatic,json=startIsAutomatic,proto3" json:"start_is_automatic,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -347,6 +351,20 @@ func (x *Applied) GetHybridTimeMicros() int64 {
 		return x.HybridTimeMicros
 	}
 	return 0
+}
+
+func (x *Applied) GetReceiptStarts() [][]byte {
+	if x != nil {
+		return x.ReceiptStarts
+	}
+	return nil
+}
+
+func (x *Applied) GetStartIsAutomatic() bool {
+	if x != nil {
+		return x.StartIsAutomatic
+	}
+	return false
 }
 
 type TxnChanges struct {
@@ -799,6 +817,7 @@ type Control struct {
 	//	*Control_SetCopyRate
 	//	*Control_WatchLease
 	//	*Control_ArchivePosition
+	//	*Control_KeepStart
 	Command       isControl_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -913,6 +932,15 @@ func (x *Control) GetArchivePosition() *v1.ArchivePosition {
 	return nil
 }
 
+func (x *Control) GetKeepStart() bool {
+	if x != nil {
+		if x, ok := x.Command.(*Control_KeepStart); ok {
+			return x.KeepStart
+		}
+	}
+	return false
+}
+
 type isControl_Command interface {
 	isControl_Command()
 }
@@ -952,6 +980,11 @@ type Control_ArchivePosition struct {
 	ArchivePosition *v1.ArchivePosition `protobuf:"bytes,160,opt,name=archive_position,json=archivePosition,proto3,oneof"`
 }
 
+type Control_KeepStart struct {
+	// Clears start_is_automatic.
+	KeepStart bool `protobuf:"varint,190,opt,name=keep_start,json=keepStart,proto3,oneof"`
+}
+
 func (*Control_SplitBegin) isControl_Command() {}
 
 func (*Control_SplitCommit) isControl_Command() {}
@@ -967,6 +1000,8 @@ func (*Control_SetCopyRate) isControl_Command() {}
 func (*Control_WatchLease) isControl_Command() {}
 
 func (*Control_ArchivePosition) isControl_Command() {}
+
+func (*Control_KeepStart) isControl_Command() {}
 
 type SplitCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1652,7 +1687,7 @@ var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\xf6\x03\n" +
+	"%internal/protocol/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a%internal/protocol/statepb/watch.proto\"\xcd\x04\n" +
 	"\aApplied\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x12\n" +
@@ -1667,7 +1702,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vwatch_lease\x18F \x01(\v2\x1c.splitkv.state.v1.WatchLeaseR\n" +
 	"watchLease\x126\n" +
 	"\aarchive\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionR\aarchive\x12-\n" +
-	"\x12hybrid_time_micros\x18\xa1\x01 \x01(\x03R\x10hybridTimeMicros\"C\n" +
+	"\x12hybrid_time_micros\x18\xa1\x01 \x01(\x03R\x10hybridTimeMicros\x12&\n" +
+	"\x0ereceipt_starts\x18\xbe\x01 \x03(\fR\rreceiptStarts\x12-\n" +
+	"\x12start_is_automatic\x18\xbf\x01 \x01(\bR\x10startIsAutomatic\"C\n" +
 	"\n" +
 	"TxnChanges\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\x92\x03\n" +
@@ -1707,7 +1744,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vTxnDecision\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
 	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
-	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\xf9\x03\n" +
+	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\x9b\x04\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -1723,7 +1760,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	" \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRate\x12?\n" +
 	"\vwatch_lease\x18F \x01(\v2\x1c.splitkv.state.v1.WatchLeaseH\x00R\n" +
 	"watchLease\x12I\n" +
-	"\x10archive_position\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionH\x00R\x0farchivePositionB\t\n" +
+	"\x10archive_position\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionH\x00R\x0farchivePosition\x12 \n" +
+	"\n" +
+	"keep_start\x18\xbe\x01 \x01(\bH\x00R\tkeepStartB\t\n" +
 	"\acommand\"\xc2\x01\n" +
 	"\vSplitCommit\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
@@ -1905,6 +1944,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 		(*Control_SetCopyRate)(nil),
 		(*Control_WatchLease)(nil),
 		(*Control_ArchivePosition)(nil),
+		(*Control_KeepStart)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -34,6 +34,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.LatestExpiryMicros = m.LatestExpiryMicros
 	r.WatchLease = m.WatchLease.CloneVT()
 	r.HybridTimeMicros = m.HybridTimeMicros
+	r.StartIsAutomatic = m.StartIsAutomatic
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -64,6 +65,15 @@ func (m *Applied) CloneVT() *Applied {
 		} else {
 			r.Archive = proto.Clone(rhs).(*v1.ArchivePosition)
 		}
+	}
+	if rhs := m.ReceiptStarts; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ReceiptStarts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -381,6 +391,15 @@ func (m *Control_ArchivePosition) CloneVT() isControl_Command {
 	return r
 }
 
+func (m *Control_KeepStart) CloneVT() isControl_Command {
+	if m == nil {
+		return (*Control_KeepStart)(nil)
+	}
+	r := new(Control_KeepStart)
+	r.KeepStart = m.KeepStart
+	return r
+}
+
 func (m *SplitCommit) CloneVT() *SplitCommit {
 	if m == nil {
 		return (*SplitCommit)(nil)
@@ -644,6 +663,18 @@ func (this *Applied) EqualVT(that *Applied) bool {
 		return false
 	}
 	if this.HybridTimeMicros != that.HybridTimeMicros {
+		return false
+	}
+	if len(this.ReceiptStarts) != len(that.ReceiptStarts) {
+		return false
+	}
+	for i, vx := range this.ReceiptStarts {
+		vy := that.ReceiptStarts[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.StartIsAutomatic != that.StartIsAutomatic {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1130,6 +1161,23 @@ func (this *Control_ArchivePosition) EqualVT(thatIface isControl_Command) bool {
 	return true
 }
 
+func (this *Control_KeepStart) EqualVT(thatIface isControl_Command) bool {
+	that, ok := thatIface.(*Control_KeepStart)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.KeepStart != that.KeepStart {
+		return false
+	}
+	return true
+}
+
 func (this *SplitCommit) EqualVT(that *SplitCommit) bool {
 	if this == that {
 		return true
@@ -1480,6 +1528,29 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartIsAutomatic {
+		i--
+		if m.StartIsAutomatic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.ReceiptStarts) > 0 {
+		for iNdEx := len(m.ReceiptStarts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReceiptStarts[iNdEx])
+			copy(dAtA[i:], m.ReceiptStarts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReceiptStarts[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.HybridTimeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HybridTimeMicros))
@@ -2322,6 +2393,25 @@ func (m *Control_ArchivePosition) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Control_KeepStart) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_KeepStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.KeepStart {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xb
+	i--
+	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
 func (m *SplitCommit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2998,6 +3088,15 @@ func (m *Applied) SizeVT() (n int) {
 	if m.HybridTimeMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HybridTimeMicros))
 	}
+	if len(m.ReceiptStarts) > 0 {
+		for _, b := range m.ReceiptStarts {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.StartIsAutomatic {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3319,6 +3418,15 @@ func (m *Control_ArchivePosition) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Control_KeepStart) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *SplitCommit) SizeVT() (n int) {
@@ -3936,6 +4044,58 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptStarts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiptStarts = append(m.ReceiptStarts, make([]byte, postIndex-iNdEx))
+			copy(m.ReceiptStarts[len(m.ReceiptStarts)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartIsAutomatic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartIsAutomatic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5420,6 +5580,27 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				m.Command = &Control_ArchivePosition{ArchivePosition: v}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Command = &Control_KeepStart{KeepStart: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7300,6 +7481,57 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptStarts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiptStarts = append(m.ReceiptStarts, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartIsAutomatic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartIsAutomatic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8772,6 +9004,27 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &Control_ArchivePosition{ArchivePosition: v}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Command = &Control_KeepStart{KeepStart: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,8 +94,10 @@ type RetainedLog struct {
 	ExpiresAtMicros int64                  `protobuf:"varint,3,opt,name=expires_at_micros,json=expiresAtMicros,proto3" json:"expires_at_micros,omitempty"`
 	Archive         *v1.ArchivePosition    `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
 	// With archive, if through_index is a cutover.
-	Children      []*v1.Shard `protobuf:"bytes,161,rep,name=children,proto3" json:"children,omitempty"`
-	Shard         *v1.Shard   `protobuf:"bytes,162,opt,name=shard,proto3" json:"shard,omitempty"`
+	Children []*v1.Shard `protobuf:"bytes,161,rep,name=children,proto3" json:"children,omitempty"`
+	Shard    *v1.Shard   `protobuf:"bytes,162,opt,name=shard,proto3" json:"shard,omitempty"`
+	// If through_index is the cutover of a merge: the index after which the child's log begins.
+	ChildIndex    uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *RetainedLog) GetShard() *v1.Shard {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *RetainedLog) GetChildIndex() uint64 {
+	if x != nil {
+		return x.ChildIndex
+	}
+	return 0
 }
 
 // WatchCursor is followed by a CRC-32 that also covers the cluster's ID and the watch's request.
@@ -345,7 +354,7 @@ const file_internal_protocol_statepb_watch_proto_rawDesc = "" +
 	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\x1a/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x91\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb3\x02\n" +
 	"\vRetainedLog\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12#\n" +
@@ -353,7 +362,9 @@ const file_internal_protocol_statepb_watch_proto_rawDesc = "" +
 	"\x11expires_at_micros\x18\x03 \x01(\x03R\x0fexpiresAtMicros\x126\n" +
 	"\aarchive\x18\xa0\x01 \x01(\v2\x1b.splitkv.v1.ArchivePositionR\aarchive\x12.\n" +
 	"\bchildren\x18\xa1\x01 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\x12(\n" +
-	"\x05shard\x18\xa2\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\xa6\x01\n" +
+	"\x05shard\x18\xa2\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12 \n" +
+	"\vchild_index\x18\xbe\x01 \x01(\x04R\n" +
+	"childIndex\"\xa6\x01\n" +
 	"\vWatchCursor\x12D\n" +
 	"\tpositions\x18\x01 \x03(\v2&.splitkv.state.v1.WatchCursor.PositionR\tpositions\x1aQ\n" +
 	"\bPosition\x12\x14\n" +

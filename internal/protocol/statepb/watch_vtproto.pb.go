@@ -79,6 +79,7 @@ func (m *RetainedLog) CloneVT() *RetainedLog {
 	r.SinceIndex = m.SinceIndex
 	r.ThroughIndex = m.ThroughIndex
 	r.ExpiresAtMicros = m.ExpiresAtMicros
+	r.ChildIndex = m.ChildIndex
 	if rhs := m.Archive; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ArchivePosition }); ok {
 			r.Archive = vtpb.CloneVT()
@@ -276,6 +277,9 @@ func (this *RetainedLog) EqualVT(that *RetainedLog) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Shard, that.Shard) {
+		return false
+	}
+	if this.ChildIndex != that.ChildIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -483,6 +487,13 @@ func (m *RetainedLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChildIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildIndex))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Shard != nil {
 		if vtmsg, ok := interface{}(m.Shard).(interface {
@@ -772,6 +783,9 @@ func (m *RetainedLog) SizeVT() (n int) {
 			l = proto.Size(m.Shard)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChildIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1275,6 +1289,25 @@ func (m *RetainedLog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildIndex", wireType)
+			}
+			m.ChildIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2014,6 +2047,25 @@ func (m *RetainedLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildIndex", wireType)
+			}
+			m.ChildIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,7 @@
 // Package changefeed is a shard's part in watches: it makes the shard's log a complete list of changes, and reads that.
 //
-// A watch's position for a key is a log index. A child's log continues its parent's
-// numbering, so the index alone also says which shard of a lineage has the next change.
+// A watch's position for a key is a log index. A child's log continues its parent's numbering,
+// after a merge from a higher index, so the index alone also says which shard of a lineage has the next change.
 //
 // A shard with watches has a lease in its replicated state. While that lasts, its
 // leader logs the expiries in the lease's ranges, and every replica holds recent log. A position is

@@ -31,6 +31,8 @@ type Source struct {
 	Shard          *pb.Shard
 	Log            Log
 	Since, Through ids.Index
+	// ChildIndex, if set, is where the log of a merge's child begins. The keys have no change between Through and there.
+	ChildIndex ids.Index
 	// IsRunning means that later entries will follow in this log. Then LogTime is that of Through.
 	IsRunning bool
 	LogTime   ids.Timestamp
@@ -39,7 +41,7 @@ type Source struct {
 // NewSource describes the log of a replica with the given state.
 func NewSource(applied *statemachine.Applied, log Log) Source {
 	source := Source{Shard: applied.Shard, Log: log, Since: math.MaxUint64, Through: applied.GetLastEffectiveIndex(), IsRunning: !applied.IsFrozen(), LogTime: applied.LogTime}
-	if applied.WatchLease != nil {
+	if source.ChildIndex = applied.GetChildIndex(); applied.WatchLease != nil {
 		source.Since = ids.Index(applied.WatchLease.SinceIndex)
 	}
 	return source
@@ -74,6 +76,8 @@ func (s Source) ReadChanges(query *peerpb.WatchQuery) *peerpb.WatchReply {
 	}
 	if reply.IsCurrent = s.IsRunning && reply.ThroughIndex == uint64(s.Through); reply.IsCurrent {
 		reply.LogTimeMicros = int64(s.LogTime)
+	} else if reply.ThroughIndex == uint64(s.Through) {
+		reply.ThroughIndex = uint64(max(s.Through, s.ChildIndex))
 	}
 	return reply
 }

@@ -45,6 +45,8 @@ type Base struct {
 	Range       keys.Range
 	LogTime     ids.Timestamp
 	LastVersion ids.Version
+	// ReceiptStarts are the ascending former boundaries inside Range at which load sessions have receipts.
+	ReceiptStarts [][]byte
 	// Retries and Txns, which may be nil, become the Evaluator's own.
 	Retries *RetryTable
 	Txns    *txntable.Table
@@ -71,7 +73,8 @@ type Evaluator struct {
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
-	fenceVersion ids.Version
+	fenceVersion  ids.Version
+	receiptStarts [][]byte
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
 	onExpiringRecord     func(userKey []byte, expiry ids.Timestamp)
@@ -95,12 +98,13 @@ type Evaluator struct {
 // NewEvaluator returns an Evaluator for the leader of term.
 func NewEvaluator(term ids.Term, base Base) *Evaluator {
 	return &Evaluator{
-		keyRange:    base.Range,
-		retries:     base.Retries,
-		txns:        base.Txns.Clone(),
-		retryPool:   base.RetryPool,
-		records:     newOverlay(),
-		idempotency: newOverlay(),
+		keyRange:      base.Range,
+		receiptStarts: base.ReceiptStarts,
+		retries:       base.Retries,
+		txns:          base.Txns.Clone(),
+		retryPool:     base.RetryPool,
+		records:       newOverlay(),
+		idempotency:   newOverlay(),
 		entry: entryBuilder{
 			Entry: Entry{Format: EntryFormatPlain, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 		},

@@ -10,7 +10,7 @@ import (
 )
 
 // A session's receipt is an idempotency row, which every release stores and no scan returns. Its
-// partition is the shard's first key. Shards never merge, so that key stays the first of some shard.
+// partition is the shard's first key. If a merge removes that boundary, probes still find a shard that begins there.
 const (
 	receiptKeyPrefix = "\x00load-receipt/"
 	// maxConflictingKeyBytes bounds a receipt, which a probe's result repeats in the retry table.
@@ -22,12 +22,38 @@ func newReceiptRow(session *pb.LoadSession) *idempotencyRow {
 	return &idempotencyRow{hashedKey: hashKey(append(keys.AppendIdempotencyKey(nil, partition, []byte(receiptKeyPrefix)), session.Id...))}
 }
 
+// HasReceipt reports whether any session has a receipt for the shard that begins at start, which is not empty.
+func HasReceipt(rows RowSource, start []byte) (isFound bool, err error) {
+	prefix := keys.AppendIdempotencyKey(nil, start, []byte(receiptKeyPrefix))
+	err = rows.Scan(keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)}, func(_, _ []byte) bool {
+		isFound = true
+		return false
+	})
+	return isFound, err
+}
+
+// findSessionRange returns the shard's range as load must see it.
+func (e *Evaluator) findSessionRange(load *pb.LoadRequest) keys.Range {
+	owned := e.keyRange
+	for _, start := range e.receiptStarts {
+		switch {
+		case !load.IsProbe():
+		case bytes.Compare(start, load.ConditionalRecords[0].Key) > 0:
+			return keys.Range{Start: owned.Start, End: start}
+		default:
+			owned.Start = start
+		}
+	}
+	return owned
+}
+
 // evaluateSessionLoad writes the records and their receipt in one entry, or neither.
 func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) error {
 	load, row := write.request.Load, write.idempotency
-	status := &pb.LoadSessionStatus{ShardStart: e.keyRange.Start, ShardEnd: e.keyRange.End}
+	owned := e.findSessionRange(load)
+	status := &pb.LoadSessionStatus{ShardStart: owned.Start, ShardEnd: owned.End}
 	isFenced := !load.IsProbe() && ids.Version(load.ExpectedVersions[len(load.ConditionalRecords)]) < e.fenceVersion
-	if isFenced || !bytes.Equal(load.Session.ShardStart, e.keyRange.Start) {
+	if isFenced || !bytes.Equal(load.Session.ShardStart, owned.Start) {
 		response.Outcome, response.Version, response.Session = pb.Outcome_OUTCOME_APPLIED, uint64(e.entry.LastVersion), status
 		return nil
 	}

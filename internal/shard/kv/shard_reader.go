@@ -134,7 +134,7 @@ func (s *ShardReader) scanRecords(start []byte, visit func(key []byte, stored re
 		visitRecord(key, stored)
 		return more
 	})
-	for err == nil && len(lockedKeys) > 0 {
+	for err == nil && len(lockedKeys) > 0 && s.Shard.Range().Contains([]byte(lockedKeys[0])) {
 		visitLocked()
 	}
 	return err

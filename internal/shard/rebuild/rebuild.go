@@ -170,7 +170,7 @@ func (j *job) writeState() error {
 	state := &statemachine.State{Retries: replayed.Retries, Applied: statemachine.Applied{
 		Entry: j.Entry, Shard: j.Shard, LogTime: replayed.LogTime, LatestExpiry: replayed.LatestExpiry,
 		LastVersion: replayed.LastVersion + ids.Version(minVersionOffset+j.Runtime.Uint64()%minVersionOffset),
-		Txns:        replayed.Txns.CopyRange(j.Shard.Range()),
+		Txns:        replayed.Txns.CopyRange(j.Shard.Range()), ReceiptStarts: replayed.ReceiptStarts,
 	}}
 	state.Retries.MarkResultsMissing(max(j.ClusterTime, state.LogTime))
 

@@ -136,7 +136,7 @@ func (a *applier) startEvaluation(versions *versioncache.Namespace) kv.Base {
 		a.versions = versions
 	}
 	return kv.Base{
-		Txns:  a.txns.CloneTable(),
+		Txns: a.txns.CloneTable(), ReceiptStarts: a.ListReceiptStarts(),
 		Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone(), RetryPool: a.shared.Budget.Retries,
 	}
 }

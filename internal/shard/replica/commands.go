@@ -43,6 +43,8 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 				result.Split = response
 				finish(err)
 			})
+		case *peerpb.Command_KeepStart:
+			l.coordinator.keepStart(finish)
 		case *peerpb.Command_AbortSplitId:
 			l.coordinator.abort(action.AbortSplitId, "aborted by an operator", finish)
 		case *peerpb.Command_SetCopyRate:
@@ -89,6 +91,7 @@ func (r *Replica) buildStatus() *pb.ShardStatus {
 		SplitDeclinedReason: l.load.declinedReason,
 		MoveFailureReason:   l.mover.failureReason,
 		UnavailableReason:   l.getStallDescription(),
+		StartIsAutomatic:    r.applied.StartIsAutomatic,
 		Moving:              r.applied.Shard.IsMoving(),
 	}
 }

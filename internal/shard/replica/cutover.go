@@ -134,7 +134,9 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 			state := &statemachine.State{Applied: a.Applied, Retries: a.retries.Clone()}
 			state.Txns = a.Txns.CopyRange(child.Range())
 			state.Archive = a.Archive.SkipThrough(r.shardID, a.Entry.Index)
-			state.Shard = child
+			if state.Shard = child; index > 0 {
+				state.StartIsAutomatic = a.Split.Reversible
+			}
 			states, encoders = append(states, state), append(encoders, state.NewEncoder())
 			deferred = append(deferred, child)
 		} else if a.staging != nil {

@@ -65,7 +65,7 @@ func (c *splitCoordinator) describeMergeFailure() string {
 	case l.shared.Host.GetGeneration(right.Start) > right.Generation:
 		return fmt.Sprintf("shard %d changed while the merge was starting", right.Id)
 	case reshard.IsRunning(other) && other.Id != record.Id:
-		return fmt.Sprintf("shard %d is in split or merge %d", right.Id, other.Id)
+		return fmt.Sprintf("shard %d is in %s %d", right.Id, other.GetNoun(), other.Id)
 	case l.now-c.mergeStart > mergeTimeout:
 		return fmt.Sprintf("no majority of the nodes had both shards ready within %v", mergeTimeout)
 	}
@@ -89,7 +89,7 @@ func (r *Replica) ReceiveMerge(record *pb.Split) {
 // claim logs the right parent's begin entry. If the merge has been aborted meanwhile, followMerge releases it.
 func (c *splitCoordinator) claim(record *pb.Split) {
 	l, applied := c.leader, &c.leader.replica.applied
-	if reshard.IsRunning(record) && len(l.controls) == 0 && l.canPropose() &&
+	if reshard.IsRunning(record) && len(l.controls) == 0 && l.canPropose() && (applied.StartIsAutomatic || !record.Automatic) &&
 		applied.Shard.EqualVT(record.Parents[1].Shard) && reshard.CheckBegin(applied.Shard, applied.Split) == nil {
 		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitBegin{SplitBegin: record}}, nil, func(bool) {})
 	}
@@ -108,6 +108,22 @@ func (c *splitCoordinator) followMerge() {
 		release := &statepb.SplitAbort{SplitId: record.Id, IsRelease: true, Reason: fmt.Sprintf("shard %d has aborted it", record.ParentId)}
 		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitAbort{SplitAbort: release}}, nil, func(bool) {})
 	}
+}
+
+// keepStart makes the shard's first key a boundary that only an operator removes.
+func (c *splitCoordinator) keepStart(done func(error)) {
+	r := c.leader.replica
+	if !r.applied.StartIsAutomatic {
+		done(nil)
+		return
+	}
+	c.leader.submitControl(&statepb.Control{Command: &statepb.Control_KeepStart{KeepStart: true}}, nil, func(bool) {
+		if r.publishStatus(); r.applied.StartIsAutomatic {
+			done(status.Errorf(codes.Unavailable, "shard %d is in a merge, or has changed its leader", r.shardID))
+		} else {
+			done(nil)
+		}
+	})
 }
 
 // findPendingMerge returns the record of a merge's begin entry that is not applied yet, or nil.

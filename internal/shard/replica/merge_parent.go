@@ -70,7 +70,7 @@ func (s *splitReporter) prepareMerge() (isReady bool) {
 	case !reshard.IsRunning(r.applied.Split):
 	case r.applied.store.MemoryBytes() > maxMergeFlushBytes:
 		r.FlushThrough(r.applied.Entry.Index)
-	case r.group.leaderID != 0 && !r.recovery.isActive() && !r.applier.isPending() && r.GetStoreFailure() == nil &&
+	case r.group.leaderID != 0 && !r.recovery.isActive() && !r.applier.isPending() && r.GetStoreFailure() == nil && !r.shared.isDiskFull() &&
 		r.applied.Entry.Index >= s.previousCommit:
 		readyID = r.applied.Split.Id
 	}

@@ -65,6 +65,7 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 		record := reshard.NewRecord(l.mover.getYieldedShard(), splitKeys, l.shared.Host.GetClusterVersion())
 		record.Cut, record.CopyBytesPerSecond = cmp.Or(request.Cut, pb.Cut_CUT_LINK), request.CopyBytesPerSecond
 		record.Verify, record.Automatic = request.Verify, automatic
+		record.Reversible = automatic && l.shared.Host.GetClusterVersion().Allows(ids.FeatureMerge)
 		response := &pb.SplitShardResponse{Split: record, LoadShares: c.getLoadShares(splitKeys)}
 		if reshard.SetLoadShares(record, response.LoadShares); response.LoadShares != nil {
 			response.LeftLoadShare = &response.LoadShares[0]
@@ -80,7 +81,8 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 
 func (c *splitCoordinator) allocateAndBegin(response *pb.SplitShardResponse, done func(*pb.SplitShardResponse, error)) {
 	l, record := c.leader, response.Split
-	l.shared.Host.AllocateSplit(l.replica.shardID, l.term, len(record.ListChildIDs()), record.Automatic, func(id ids.SplitID, firstChild ids.ShardID, err error) {
+	isLimited := record.Automatic && !record.IsMerge() // Placement limits its own merges, which must not delay relief.
+	l.shared.Host.AllocateSplit(l.replica.shardID, l.term, len(record.ListChildIDs()), isLimited, func(id ids.SplitID, firstChild ids.ShardID, err error) {
 		l.replica.queue.Post(func() {
 			if l.closed || err != nil {
 				done(nil, cmp.Or(err, errNotLeader))

@@ -194,8 +194,10 @@ func (r *Replica) describeNeededLog(applied *statemachine.Applied) *statepb.Reta
 		SinceIndex: uint64(source.Since), ThroughIndex: uint64(min(source.Through, r.group.log.LastEntry().Index)),
 		ExpiresAtMicros: applied.WatchLease.GetExpiresAtMicros(), Archive: applied.Archive, Shard: applied.Shard,
 	}
-	if applied.Archive != nil && retained.ThroughIndex == uint64(source.Through) {
-		retained.Children = applied.ListChildren()
+	if retained.ThroughIndex == uint64(source.Through) {
+		if retained.ChildIndex = uint64(source.ChildIndex); applied.Archive != nil {
+			retained.Children = applied.ListChildren()
+		}
 	}
 	return retained
 }

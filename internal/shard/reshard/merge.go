@@ -33,9 +33,6 @@ func CheckMerge(left, right *pb.Shard, leftRecord, rightRecord *pb.Split) error 
 	if err := cmp.Or(CheckMergeable(left, right), CheckBegin(left, leftRecord), CheckBegin(right, rightRecord)); err != nil {
 		return err
 	}
-	if len(left.Replicas) != len(right.Replicas) {
-		return fmt.Errorf("shard %d has %d replicas, but shard %d has %d", left.Id, len(left.Replicas), right.Id, len(right.Replicas))
-	}
 	if leftNodes, rightNodes := listNodeIDs(left), listNodeIDs(right); !slices.Equal(leftNodes, rightNodes) {
 		return fmt.Errorf("shard %d is on nodes %v, but shard %d is on nodes %v", left.Id, leftNodes, right.Id, rightNodes)
 	}
@@ -49,24 +46,10 @@ func CheckMergeable(left, right *pb.Shard) error {
 		return errors.New("the system shard cannot merge")
 	case len(left.End) == 0 || !bytes.Equal(left.End, right.Start):
 		return fmt.Errorf("shard %d has %v, and shard %d has %v, which does not follow it", left.Id, left.Range(), right.Id, right.Range())
+	case !left.IsMoving() && !right.IsMoving() && len(left.Replicas) != len(right.Replicas):
+		return fmt.Errorf("shard %d has %d replicas, but shard %d has %d", left.Id, len(left.Replicas), right.Id, len(right.Replicas))
 	}
 	return nil
-}
-
-// FindColocatingMove returns the next move that brings moved to the nodes of target, or zeros.
-func FindColocatingMove(moved, target *pb.Shard) (from, to ids.NodeID) {
-	findUnmatched := func(shard, other *pb.Shard) ids.NodeID {
-		for _, member := range shard.Replicas {
-			if other.FindReplicaOnNode(member.NodeID()) == nil {
-				return member.NodeID()
-			}
-		}
-		return 0
-	}
-	if from, to = findUnmatched(moved, target), findUnmatched(target, moved); from == 0 || to == 0 {
-		return 0, 0
-	}
-	return from, to
 }
 
 func listNodeIDs(shard *pb.Shard) (nodeIDs []uint64) {

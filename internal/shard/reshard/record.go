@@ -92,10 +92,8 @@ func CheckBegin(shard *pb.Shard, current *pb.Split) error {
 	switch {
 	case shard.ShardID() == ids.SystemShard:
 		return errors.New("the system shard cannot split")
-	case IsRunning(current) && current.IsMerge():
-		return fmt.Errorf("shard %d is already in merge %d", shard.Id, current.Id)
 	case IsRunning(current):
-		return fmt.Errorf("shard %d is already in split %d", shard.Id, current.Id)
+		return fmt.Errorf("shard %d is already in %s %d", shard.Id, current.GetNoun(), current.Id)
 	case IsFrozen(shard, current):
 		return fmt.Errorf("shard %d has split into shards %v", shard.Id, current.ListChildIDs())
 	case shard.IsMoving():

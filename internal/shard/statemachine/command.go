@@ -67,11 +67,21 @@ func (a *Applied) Advance(command *Command) Applied {
 		if next.Archive = control.ArchivePosition; next.Archive.GetArchiveId() == 0 {
 			next.Archive, next.HybridTime = nil, 0
 		}
+	case *statepb.Control_KeepStart:
+		next.StartIsAutomatic = a.StartIsAutomatic && a.isClaimed()
 	default:
+		if begin := command.Control.GetSplitBegin(); begin.HasRightParent(a.Shard.ShardID()) && begin.Automatic && !a.StartIsAutomatic {
+			break
+		}
 		next.Split = reshard.Transition(a.Shard, a.Split, command.Control, command.ID.Index, next.LogTime)
 		next.Shard = reshard.AdvanceGeneration(a.Shard, a.Split, next.Split)
 	}
 	return next
+}
+
+// isClaimed reports whether the shard is the right parent of a running merge.
+func (a *Applied) isClaimed() bool {
+	return reshard.IsRunning(a.Split) && a.Split.HasRightParent(a.Shard.ShardID())
 }
 
 func replaceLease(current, command *statepb.WatchLease, index ids.Index) *statepb.WatchLease {

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -35,6 +36,15 @@ type Applied struct {
 	// Archive is nil, and HybridTime zero, unless the shard is archived. HybridTime is that of the last entry with one.
 	Archive    *pb.ArchivePosition
 	HybridTime ids.Timestamp
+	// ReceiptStarts is that of statepb.Applied. Some may lie outside the shard's range.
+	ReceiptStarts [][]byte
+	// StartIsAutomatic lets placement merge the shard with the one before it.
+	StartIsAutomatic bool
+}
+
+// ListReceiptStarts returns those of ReceiptStarts that lie strictly inside the shard's range.
+func (a *Applied) ListReceiptStarts() [][]byte {
+	return slices.DeleteFunc(slices.Clone(a.ReceiptStarts), func(start []byte) bool { return reshard.CheckKeys(a.Shard.Range(), start) != nil })
 }
 
 // IsFrozen reports whether the shard has cut over to its children.
@@ -54,6 +64,14 @@ func (a *Applied) ListChildren() []*pb.Shard {
 		return nil
 	}
 	return reshard.DescribeChildren(a.Split, a.Shard)
+}
+
+// GetChildIndex returns the index after which the child's log begins, if the shard has frozen for a merge, and otherwise zero.
+func (a *Applied) GetChildIndex() ids.Index {
+	if !a.IsFrozen() {
+		return 0
+	}
+	return ids.Index(a.Split.ChildIndex)
 }
 
 // State is what a store keeps beside its rows.
@@ -82,6 +100,8 @@ func (a *Applied) Encode(retryTable []byte) []byte {
 		WatchLease:         a.WatchLease,
 		Archive:            a.Archive,
 		HybridTimeMicros:   int64(a.HybridTime),
+		ReceiptStarts:      a.ListReceiptStarts(),
+		StartIsAutomatic:   a.StartIsAutomatic,
 		TxnTable:           a.Txns.Encode(),
 	}).MarshalVT() // cannot fail
 	return data
@@ -148,7 +168,9 @@ func decodeState(mark storage.Mark, data []byte) (*State, error) {
 			HybridTime:   ids.Timestamp(stored.HybridTimeMicros),
 			Txns:         txns,
 
-			EntryChecksum: stored.EntryChecksum,
+			EntryChecksum:    stored.EntryChecksum,
+			ReceiptStarts:    stored.ReceiptStarts,
+			StartIsAutomatic: stored.StartIsAutomatic,
 		},
 		Retries: retries,
 	}, nil

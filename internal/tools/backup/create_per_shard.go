@@ -22,7 +22,7 @@ const maxPieceRestarts = 10
 // maxLiveSpanCount spans wait for their leaders at once.
 const maxLiveSpanCount = 256
 
-// writeLiveShards follows keys, because shards split while it runs: it asks for
+// writeLiveShards follows keys, because shards split and merge while it runs: it asks for
 // the shard that owns a key, and continues where that shard says it ends.
 func (w *pieceWriter) writeLiveShards(ctx context.Context) error {
 	routes, err := w.source.ListRoutes(ctx, keys.Range{})
@@ -41,7 +41,7 @@ func (w *pieceWriter) writeLiveShards(ctx context.Context) error {
 }
 
 // cutAtRoutes cuts spans at the known shard boundaries, only to work in
-// parallel. Shards never merge, so even a stale boundary is still one.
+// parallel. A boundary that a merge has removed still divides no partition.
 func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
 	for _, span := range spans {
 		for _, route := range routes {
@@ -56,7 +56,7 @@ func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
 
 func (w *pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error {
 	for start := span.Start; ; {
-		piece, err := w.writeLiveShard(ctx, start)
+		piece, err := w.writeLiveShard(ctx, start, span.End)
 		if piece.IsMissing = isOmitted(w.source, start); err == nil {
 			err = w.backup.addPiece(ctx, piece)
 		}
@@ -72,7 +72,7 @@ func (w *pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error 
 // writeLiveShard finds the leader for start, and retries while there is none. A
 // piece whose stream breaks starts over, because the rest would come from
 // another snapshot and could tear a transaction.
-func (w *pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Piece, err error) {
+func (w *pieceWriter) writeLiveShard(ctx context.Context, start, end []byte) (piece Piece, err error) {
 	restartCount, hasFailed := 0, false
 	err = adminclient.Poll(ctx, func() (bool, error) {
 		routes, err := w.source.ListRoutes(ctx, keys.Range{Start: start, End: keys.Successor(start)})
@@ -82,7 +82,7 @@ func (w *pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece P
 		err = status.Error(codes.Unavailable, "no route is known")
 		var leaderErr error // The followers only say that they do not lead.
 		for _, node := range listReplicaNodes(routes) {
-			if piece, err = w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start}); err == nil {
+			if piece, err = w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start, End: end}); err == nil {
 				return true, nil
 			}
 			if _, isRemote := status.FromError(err); isRemote && piece.ShardID != 0 && restartCount < maxPieceRestarts {

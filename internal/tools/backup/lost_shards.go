@@ -134,11 +134,12 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 		}
 		return s.Source.ReadShard(ctx, node, request, visit)
 	}
-	if s.earlier == nil {
-		return visit(&pb.ReadShardResponse{Shard: lost.Shard, LacksIdempotencyResults: true})
+	shard := lost.Shard.CloneVT()
+	if shard.End = shard.Range().Intersect(keys.Range{End: request.End}).End; s.earlier == nil {
+		return visit(&pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: true})
 	}
-	header := &pb.ReadShardResponse{Shard: lost.Shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}
-	// The earlier backup has other boundaries if shards have split since.
+	header := &pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}
+	// The earlier backup has other boundaries if shards have split or merged since.
 	span := keys.Range{Start: request.Start, End: header.Shard.End}
 	var pieces []Piece
 	for _, piece := range s.earlier.Manifest.Pieces {

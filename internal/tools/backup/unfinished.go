@@ -171,7 +171,7 @@ func (b *unfinishedBackup) sortPieces() {
 	slices.SortFunc(b.pieces, func(first, second Piece) int { return bytes.Compare(first.Start, second.Start) })
 }
 
-// listGaps returns the ranges that no piece covers. Their bounds are shard boundaries.
+// listGaps returns the ranges that no piece covers. Their bounds are, or were, shard boundaries.
 func (b *unfinishedBackup) listGaps() (gaps []keys.Range) {
 	b.sortPieces()
 	var start []byte

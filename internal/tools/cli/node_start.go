@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/daemon"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/platform/heap"
@@ -88,6 +89,8 @@ leaderships, finishes its requests and exits.`,
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a replica drops its part of a split, which aborts if a majority does")
 	flags.Var((*byteSize)(&config.AutoSplitBytes), "auto-split-size", "size at which a shard splits by itself")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "cap on the bytes per second of moved replicas")
+	flags.DurationVar(&config.MergeDelay, "merge-delay", placement.DefaultMergeDelay,
+		"how long a child of an automatic split is small and cold before it merges with its neighbor")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", directory.DefaultDeadNodeTimeout,
 		"silence after which a node's replicas are rebuilt elsewhere")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", defaults.ScrubInterval, "time between two verifications of all tables and the log")

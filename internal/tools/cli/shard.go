@@ -19,11 +19,12 @@ import (
 )
 
 func newShardCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "shard", Short: "List, split, move, verify and recover shards"}
+	command := &cobra.Command{Use: "shard", Short: "List, split, merge, move, verify and recover shards"}
 	command.AddCommand(
 		newShardListCommand(options),
 		newShardSplitCommand(options),
 		newShardPrepareCommand(options),
+		newShardMergeCommand(options),
 		newShardMoveCommand(options),
 		newTransferLeaderCommand(options),
 		newShardVerifyCommand(options),
@@ -151,6 +152,8 @@ func describeShardState(status *pb.ShardStatus) string {
 	switch {
 	case status.UnavailableReason != "":
 		return "unavailable: " + status.UnavailableReason
+	case status.Split.GetState() == pb.Split_STATE_RUNNING && status.Split.IsMerge():
+		return fmt.Sprintf("merging (merge %d)%s", status.Split.Id, saturation)
 	case status.Split.GetState() == pb.Split_STATE_RUNNING:
 		return fmt.Sprintf("splitting (split %d)%s", status.Split.Id, saturation)
 	case status.Moving:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -46,20 +47,28 @@ func newShardMoveCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
+// pollUntilMoved returns once the shard serves and has no move.
+func pollUntilMoved(ctx context.Context, admin *adminclient.Client, shardID uint64, report func(string)) (status *pb.ShardStatus, err error) {
+	err = adminclient.Poll(ctx, func() (bool, error) {
+		if status, err = getShard(ctx, admin, &pb.ListShardsRequest{ShardId: shardID}); err != nil {
+			return false, err
+		}
+		report(describeMove(status))
+		return status.UnavailableReason == "" && !status.Moving, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("stopped following the move of shard %d: %w", shardID, err)
+	}
+	return status, nil
+}
+
 func waitForMove(
 	command *cobra.Command, admin *adminclient.Client, move *pb.MoveShardRequest,
 ) (status *pb.ShardStatus, err error) {
 	progress := newProgressPrinter(command)
 	defer progress.clear()
-	err = adminclient.Poll(command.Context(), func() (bool, error) {
-		if status, err = getShard(command.Context(), admin, &pb.ListShardsRequest{ShardId: move.ShardId}); err != nil {
-			return false, err
-		}
-		progress.print(describeMove(status))
-		return status.UnavailableReason == "" && !status.Moving, nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("stopped following the move of shard %d: %w", move.ShardId, err)
+	if status, err = pollUntilMoved(command.Context(), admin, move.ShardId, progress.print); err != nil {
+		return nil, err
 	}
 	shard := status.Route.Shard
 	if shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)) != nil ||

@@ -112,6 +112,9 @@ func (p *rangePreparation) classifyError(err error) error {
 
 func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCount int) error {
 	defer p.progress.clear()
+	if err := p.keepBoundaries(ctx); err != nil {
+		return err
+	}
 	if partCount > 1 {
 		chosen, err := p.chooseMissingKeys(ctx, partCount)
 		if err != nil {
@@ -135,6 +138,9 @@ func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCoun
 			return isBoundary
 		})
 	}
+	if err := p.keepBoundaries(ctx); err != nil { // An automatic split may have made one of splitKeys meanwhile.
+		return err
+	}
 	return adminclient.Poll(ctx, func() (bool, error) {
 		response, err := p.admin.Scatter(ctx, &pb.ScatterRequest{Start: p.span.Start, End: p.span.End})
 		if err != nil {
@@ -143,6 +149,17 @@ func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCoun
 		}
 		p.progress.print(fmt.Sprintf("scattering: %d moves and leader transfers pending", response.PendingCount))
 		return response.PendingCount == 0, nil
+	})
+}
+
+// keepBoundaries keeps placement from removing the existing boundaries on which the preparation relies.
+func (p *rangePreparation) keepBoundaries(ctx context.Context) error {
+	return adminclient.Poll(ctx, func() (bool, error) {
+		_, err := p.admin.KeepBoundaries(ctx, &pb.KeepBoundariesRequest{Start: p.span.Start, End: p.span.End})
+		if status.Code(err) == codes.Unimplemented { // That release merges nothing.
+			return true, nil
+		}
+		return true, err
 	})
 }
 
@@ -224,7 +241,7 @@ func (p *rangePreparation) splitFirstOwner(ctx context.Context, splitKeys [][]by
 		}
 		// Each refused request would add an event to the cluster's log.
 		if owner.Split.GetState() == pb.Split_STATE_RUNNING && time.Now().Before(deadline) {
-			p.progress.print(fmt.Sprintf("waiting to split at %s: shard %d is in split %d", quoteKey(key), owner.Route.Shard.Id, owner.Split.Id))
+			p.progress.print(fmt.Sprintf("waiting to split at %s: shard %d is in %s %d", quoteKey(key), owner.Route.Shard.Id, owner.Split.GetNoun(), owner.Split.Id))
 			return false, nil
 		}
 		ownedCount := sort.Search(len(splitKeys), func(index int) bool { return !owner.Route.Shard.Range().Contains(splitKeys[index]) })

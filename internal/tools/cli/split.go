@@ -120,7 +120,7 @@ func newSplitListCommand(options *globalOptions) *cobra.Command {
 					if split.Automatic {
 						origin = "automatic"
 					}
-					printRow(output, split.Id, enumname.Format(split.State), split.ParentId,
+					printRow(output, split.Id, enumname.Format(split.State), describeParentIDs(split, ","),
 						describeChildIDs(split, ","), describeSplitKeys(split),
 						formatCut(split.Cut), origin, ids.Timestamp(split.BeginTimeMicros).Time().Format(time.RFC3339),
 						formatSplitDuration(split), split.AbortReason)
@@ -156,7 +156,7 @@ func waitForSplit(command *cobra.Command, admin *adminclient.Client, splitID uin
 
 func checkSplitOutcome(response *pb.GetSplitResponse) error {
 	if split := response.Split; split.State == pb.Split_STATE_ABORTED {
-		return withExitCode(exitSplitAborted, fmt.Errorf("split %d aborted: %s", split.Id, split.AbortReason))
+		return withExitCode(exitSplitAborted, fmt.Errorf("%s %d aborted: %s", split.GetNoun(), split.Id, split.AbortReason))
 	}
 	return checkVerifications(response.Verifications)
 }

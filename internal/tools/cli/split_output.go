@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -17,7 +19,7 @@ import (
 // describeSplitProgress returns one line about a split, from its leader's view.
 func describeSplitProgress(response *pb.GetSplitResponse) string {
 	split := response.Split
-	prefix := fmt.Sprintf("split %d: ", split.Id)
+	prefix := fmt.Sprintf("%s %d: ", split.GetNoun(), split.Id)
 	switch {
 	case split.State == pb.Split_STATE_UNSPECIFIED:
 		return prefix + "has not begun"
@@ -50,15 +52,17 @@ func describeSplitProgress(response *pb.GetSplitResponse) string {
 func printSplit(command *cobra.Command, options *globalOptions, response *pb.GetSplitResponse) error {
 	return options.printResult(command, response, func(output io.Writer) {
 		split := response.Split
-		fmt.Fprintf(output, "Split %d of shard %d ", split.Id, split.ParentId)
-		if len(split.Key) > 0 {
+		if split.IsMerge() {
+			fmt.Fprintf(output, "Merge %d of shards %s ", split.Id, describeParentIDs(split, " and "))
+		} else if fmt.Fprintf(output, "Split %d of shard %d ", split.Id, split.ParentId); len(split.Key) > 0 {
 			fmt.Fprintf(output, "at %s (%s cut) ", describeSplitKeys(split), formatCut(split.Cut))
 		}
 		switch split.State {
 		case pb.Split_STATE_UNSPECIFIED:
 			fmt.Fprintln(output, "has not begun")
 		case pb.Split_STATE_COMPLETED:
-			fmt.Fprintf(output, "completed in %s: shards %s\n", formatSplitDuration(split), describeChildIDs(split, " and "))
+			fmt.Fprintf(output, "completed in %s: %s %s\n", formatSplitDuration(split),
+				english.PluralWord(len(split.ListChildIDs()), "shard", ""), describeChildIDs(split, " and "))
 		case pb.Split_STATE_ABORTED:
 			fmt.Fprintf(output, "aborted: %s\n", split.AbortReason)
 		default:
@@ -78,10 +82,17 @@ func printSplit(command *cobra.Command, options *globalOptions, response *pb.Get
 	})
 }
 
+func describeParentIDs(split *pb.Split, separator string) string {
+	if split.IsMerge() {
+		return fmt.Sprintf("%d%s%d", split.ParentId, separator, split.Parents[1].Id)
+	}
+	return strconv.FormatUint(split.ParentId, 10)
+}
+
 func describeSplitKeys(split *pb.Split) string {
 	splitKeys := split.ListKeys()
-	if len(splitKeys) == 1 {
-		return quoteKey(splitKeys[0])
+	if len(splitKeys) <= 1 {
+		return quoteKey(split.Key)
 	}
 	return fmt.Sprintf("%d keys from %s to %s", len(splitKeys), quoteKey(splitKeys[0]), quoteKey(splitKeys[len(splitKeys)-1]))
 }
@@ -89,7 +100,9 @@ func describeSplitKeys(split *pb.Split) string {
 // describeChildIDs joins two IDs with separator. More are consecutive, and show as a range.
 func describeChildIDs(split *pb.Split, separator string) string {
 	childIDs := split.ListChildIDs()
-	if len(childIDs) > 2 {
+	if len(childIDs) == 1 {
+		return fmt.Sprint(childIDs[0])
+	} else if len(childIDs) > 2 {
 		separator = " to "
 	}
 	return fmt.Sprintf("%d%s%d", childIDs[0], separator, childIDs[len(childIDs)-1])

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -116,44 +118,56 @@ func (r *reader) refuseEnd(ctx context.Context, last position) error {
 	return fmt.Errorf("%w: the log of keys %v ends at %s", ErrNotArchived, last.shard.Range(), FormatTime(last.time))
 }
 
+// traverseFromBase takes the shards in the order of their IDs, so the child of a merge is visited once, after both parents.
 func (t *traversal) traverseFromBase(ctx context.Context, base archive.Selection) error {
 	shard := &pb.Shard{Id: uint64(base.Shard), Start: base.GetRange().Start, End: base.GetRange().End}
-	return t.traverseShard(ctx, position{shard, base.Ranges, base.Index, base.Time})
+	for pending := map[uint64]position{shard.Id: {shard, base.Ranges, base.Index, base.Time}}; len(pending) > 0; {
+		at := pending[slices.Min(slices.Collect(maps.Keys(pending)))]
+		delete(pending, at.shard.Id)
+		cutover, err := t.traverseShard(ctx, &at)
+		if err != nil {
+			return err
+		}
+		for _, child := range cutover.Children {
+			next := pending[child.Id]
+			for _, inherited := range at.ranges.Intersect(child.Range()) {
+				next = position{child, next.ranges.Add(inherited), max(next.index, at.index, cutover.ChildIndex), max(next.time, at.time)}
+				pending[child.Id] = next
+			}
+		}
+	}
+	return nil
 }
 
-func (t *traversal) traverseShard(ctx context.Context, at position) error {
+// traverseShard returns the shard's cutover, if it gets there.
+func (t *traversal) traverseShard(ctx context.Context, at *position) (none archive.Cutover, _ error) {
 	for relistCount := 0; ; relistCount++ {
 		chain, err := t.ListChain(ctx, at.shard.ShardID(), at.index, t.until)
 		if err != nil {
-			return err
+			return none, err
 		}
 		for ; len(chain.Segments) > 1 && chain.Segments[0].Time < t.from; chain.Segments = chain.Segments[1:] {
 			at.index, at.time = chain.Segments[0].Through, cmp.Or(chain.Segments[0].Time, at.time)
 		}
-		children, err := t.traverseSegments(ctx, &at, chain.Segments)
+		cutover, err := t.traverseSegments(ctx, at, chain.Segments)
 		switch {
 		case errors.Is(err, errSegmentAbsent) && relistCount < maxRelistCount:
 			continue
 		case err != nil, at.time > t.until:
-			return err
+			return none, err
 		case chain.AfterGap != nil:
-			return &GapError{at.shard.ShardID(), at.index + 1, at.shard.Range(), at.time, chain.AfterGap.Time}
-		case len(children) == 0:
-			return t.visitEnd(ctx, at)
+			return none, &GapError{at.shard.ShardID(), at.index + 1, at.shard.Range(), at.time, chain.AfterGap.Time}
+		case len(cutover.Children) == 0:
+			return none, t.visitEnd(ctx, *at)
 		}
-		for _, child := range children {
-			if ranges := at.ranges.Intersect(child.Range()); len(ranges) > 0 && err == nil {
-				err = t.traverseShard(ctx, position{child, ranges, at.index, at.time})
-			}
-		}
-		return err
+		return cutover, nil
 	}
 }
 
 var errSegmentAbsent = fmt.Errorf("%w: a segment has disappeared", piece.ErrCorrupt)
 
-// traverseSegments returns the children of the last segment.
-func (t *traversal) traverseSegments(ctx context.Context, at *position, names []archive.SegmentName) (children []*pb.Shard, _ error) {
+// traverseSegments returns the cutover of the last segment.
+func (t *traversal) traverseSegments(ctx context.Context, at *position, names []archive.SegmentName) (cutover archive.Cutover, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -172,16 +186,16 @@ func (t *traversal) traverseSegments(ctx context.Context, at *position, names []
 		}
 		segment := <-reads[0]
 		if errors.Is(segment.err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%w: %s", errSegmentAbsent, segment.err.Error())
+			return archive.Cutover{}, fmt.Errorf("%w: %s", errSegmentAbsent, segment.err.Error())
 		} else if segment.err != nil {
-			return nil, segment.err
+			return archive.Cutover{}, segment.err
 		}
-		children = segment.Children
+		cutover = segment.Cutover
 		if err := t.visitCommands(at, segment.Commands); err != nil || at.time > t.until {
-			return nil, err
+			return archive.Cutover{}, err
 		}
 	}
-	return children, nil
+	return cutover, nil
 }
 
 func (t *traversal) visitCommands(at *position, commands []statemachine.Command) error {

@@ -97,7 +97,8 @@ function renderLegend() {
 function createRunningSplit(split) {
   const getCutFraction = (replica) => (replica.phase === "cut" ? Math.min(1, replica.cutBytes / Math.max(1, replica.cutTotalBytes)) : 1);
   return createElement("div", {},
-    createElement("h3", {}, `Split ${split.id}: shard ${split.parentID} into ${split.childIDs.join(" and ")} at `, createCode(split.key), `, ${split.cut} cut`),
+    split.rightParentID ? createElement("h3", {}, `Merge ${split.id}: shards ${split.parentID} and ${split.rightParentID} into ${split.childIDs[0]}`) :
+      createElement("h3", {}, `Split ${split.id}: shard ${split.parentID} into ${split.childIDs.join(" and ")} at `, createCode(split.key), `, ${split.cut} cut`),
     createTable(split.replicas, "No replica has reported yet.", [
       ["Node", (replica) => replica.nodeID],
       ["Phase", (replica) => (replica.error ? createProblem(`${replica.phase}: ${replica.error}`) : replica.phase)],
@@ -148,9 +149,9 @@ function renderState(state) {
   ]));
   setContent("ended-splits", createTable(state.endedSplits, state.splitHistoryUnknown ? "The history of splits is unknown." : "No split has ended.", [
     ["Split", (split) => split.id],
-    ["Shard", (split) => split.parentID],
+    ["Shard", (split) => (split.rightParentID ? `${split.parentID} and ${split.rightParentID}` : split.parentID)],
     ["Key", (split) => createCode(split.key)],
-    ["Result", (split) => (split.state === "aborted" ? createProblem(`aborted: ${split.abortReason}`) : `shards ${split.childIDs.join(" and ")}`)],
+    ["Result", (split) => (split.state === "aborted" ? createProblem(`aborted: ${split.abortReason}`) : `${split.rightParentID ? "merged into shard" : "shards"} ${split.childIDs.join(" and ")}`)],
     ["Duration", (split) => formatSeconds(split.seconds), "number"],
   ]));
 }

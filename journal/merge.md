@@ -1,0 +1,56 @@
+# The merge
+
+**Problem.** Each sale leaves up to 18 shards for good. After about 195 events they cost a node 1 GB and 14,000 descriptors.
+
+## The agreement
+
+| Option | Verdict |
+|---|---|
+| One parent freezes first, and reopens if the other aborts (the first design; TiKV) | Not built. Every read, watch and snapshot path takes "frozen" as permanent, and each would need a second state |
+| The small parent's rows travel through the other's log | Not built. It needs no common nodes, but copies every row, and its pause grows with the shard |
+| **The left parent decides; the right one claims, keeps serving, and freezes only after the commit** | Built. Both freezes are a split's commit entry, so the fence, the coordinator, `split status` and the retirement are reused |
+
+The price is that the left parent's keys wait for two commits instead of one.
+
+The right parent must learn an abort even if the left one has since split, moved and retired. Keeping the decision until it is acknowledged would block those. Instead an abort raises the generation, so any newer route of the left parent's keys proves it, and the directory keeps that for ever. The child's route is newer too, but exists only after the right parent's commit entry, which a late release then follows without effect. An operator's abort of the right parent has no effect, because only `is_release` ends a claim.
+
+That extra generation could collide with a change of members queued behind the abort, so the mover refuses moves while a merge's begin entry is pending.
+
+## The child
+
+A split's children are *pending*: they start from memory, and a restart rebuilds them from one parent. With two parents, each rule of reinstatement, retirement and space would need a second case. So the parents flush, and the child is created like a snapshot, durable first. That adds a flush and about 20 syncs to the pause. A replica flushes until under 8 MiB is left before it reports ready.
+
+Pebble cannot ingest another database's tables, but snapshots already write a `MANIFEST` by hand. Disjoint keys let each table keep its level and sequence numbers. A compacted table can span the records and the idempotency rows, and so overlap the other parent's; it becomes two virtual tables with loose bounds. Two link cuts with `Excise` would do that too, for 30 more syncs and reads that can fail silently. The first version of the test never produced such a table, and passed with the clipping removed; it now forces a compaction.
+
+The child keeps the left parent's replica IDs. Three places took a missing ID to mean that the node had left: the collector, which could have deleted a right parent while only a minority had the child; the retirement; and the choice of a recovery's survivors.
+
+## Log indexes
+
+A watch's cursor and the archive follow a key by index alone, so both parents must name the child's first index when they freeze, and the left one cannot know the right one's last. The record therefore fixes it at the start, 2^22 above both logs. The child takes the maximum, so a parent that passes it causes a reported gap, never a silent one. The first choice, 2^38, was wrong: 36 merges would have overtaken the index at which a recovered shard begins.
+
+The archive's replay went depth first. After a split, a merge and another split, it would have replayed the merged log twice into one table of locks, and revived an intent that only the first pass released. It now takes shards in the order of their IDs.
+
+## What assumed that boundaries last
+
+| Where | Fix |
+|---|---|
+| A load session's receipt lives at its shard's first key | If the right parent has one, the child remembers that key, and probes see a boundary there |
+| A per-shard backup read to the shard's end | `ReadShardRequest.end` |
+| `shard recover` needed one survivor that covers the lost shard | It recovers a merged range in parts if only the parents survive |
+
+## Automation
+
+The mark of an automatic boundary is in the applied state, not in the descriptor, so clearing it needs no generation and clients never see it. The claim checks it, so a stale report cannot remove a boundary that `shard prepare` has kept. The first design let prepared boundaries expire after 30 days; they now stay, because a sale can be prepared months ahead.
+
+## Bugs of other systems
+
+| Bug | Scenario in test/simulation |
+|---|---|
+| An absorbed range or its old leader serves after the commit (CockroachDB 30986, TiKV 8034) | `TestOldLeaderOfMergedParentServesNothingStale` |
+| A parent is deleted while a lagging replica needs it (CockroachDB 31842) | `TestMergedParentsStayForReplicaThatLagsInOne` |
+| A replica misses the merge, and crashes between the deletion and the snapshot (CockroachDB 28632, TiKV 7027) | `TestReplicaThatMissesWholeMergeGetsTheChild` |
+| A split and a merge deadlock (CockroachDB 29324) | `TestMergeAndSplitOfOneShardDoNotDeadlock`, `TestOverlappingMergesAllEnd` |
+| The waiting range misreads the outcome (CockroachDB 63971) | `TestLateClaimIsReleasedAfterTheLeftParentIsGone`, `TestClaimOutlastsTimeAbortsAndRestarts` |
+| Snapshots from before and after the merge (TiKV 4198) | `TestSnapshotOfParentDuringMerge` |
+| A transient error decides the outcome (TiKV 15682) | `TestErrorInBuildNeverChangesOutcomeOfMerge` |
+| A move races the merge's end (ScyllaDB 24058) | `TestMoveAndMergeExcludeEachOther` |

@@ -1,0 +1,67 @@
+package operations_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+func TestMergeUndoesPrepareUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{NodeCount: 5, SplitKeys: [][]byte{[]byte("b"), []byte("c")}})
+	seats := cluster.loadSeats(2000)
+	load := cluster.startLoad()
+	cluster.mustRun("shard", "prepare", "--prefix", "seat/e42/", "--parts", "5")
+	require.Len(t, cluster.listBoundaries(), 9)
+	cluster.mustRun("shard", "merge", "--prefix", "seat/e42/")
+	require.Equal(t, []string{"", "b", "c"}, cluster.listBoundaries())
+	cluster.mustRun("shard", "merge", "--prefix", "seat/e42/")
+
+	last := formatID(cluster.listShards()[2].Route.Shard.ShardID())
+	cluster.run("shard", "merge", firstShard, last).RequireFailure(t, exitConflict, "does not follow it")
+	cluster.run("shard", "merge", firstShard, firstShard).RequireFailure(t, exitConflict, "does not follow it")
+	cluster.run("shard", "merge", "1", "3").RequireFailure(t, exitConflict, "system shard")
+	cluster.run("shard", "merge", firstShard, "999").RequireFailure(t, exitNotFound, "999")
+	cluster.run("shard", "merge", firstShard).RequireFailure(t, exitUsage, "two shard IDs")
+	cluster.run("shard", "merge", "--prefix", "").RequireFailure(t, exitUsage, "two shard IDs")
+	require.Regexp(t, `Merge \d+ of shards 2 and 3 completed in .*: shard \d+\n`, cluster.mustRun("shard", "merge", "3", firstShard))
+	require.Equal(t, []string{"", "c"}, cluster.listBoundaries())
+	load.stop()
+	cluster.requireSeats(seats)
+	load.requireCounters()
+	waitUntil(t, "the directory has the merge", func() bool {
+		events := decode(t, &pb.ListEventsResponse{}, cluster.run("cluster", "events", "-o", "json")).Events
+		return slices.ContainsFunc(events, func(event *pb.Event) bool { return event.Action == "merge with shard 3" })
+	})
+	require.Regexp(t, `completed +2,3 +\d+ +"b"`, cluster.mustRun("split", "list"))
+
+	cluster.mustRun("cluster", "set-replicas", "5", "--prefix", "seat/")
+	cluster.run("shard", "merge", "--start", "c").RequireFailure(t, exitConflict, "replicas, but shard")
+}
+
+// Each round of merges removes boundaries from which the backup's workers have started.
+func TestBackupsOfEitherKindPassThroughMerges(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{})
+	cluster.loadSeats(2000)
+	cluster.mustRun("shard", "prepare", "--prefix", "seat/e42/", "--parts", "16")
+	merged := make(chan harness.Result, 1)
+	go func() { merged <- cluster.run("shard", "merge", "--prefix", "seat/e42/") }()
+	for count := 0; count < 2 || len(merged) == 0; count++ {
+		directory := filepath.Join(t.TempDir(), "backup")
+		cluster.mustRun(append([]string{"backup", directory}, [][]string{{"--per-shard"}, nil}[count%2]...)...)
+		require.Contains(t, harness.Run(t, "restore", directory, "--verify-only").RequireSuccess(t), "verified 2,000 records")
+	}
+	(<-merged).RequireSuccess(t)
+
+	stream, err := cluster.Admin().ReadShard(harness.NewContext(t), &pb.ReadShardRequest{End: []byte("seat/e42/sec001#a")})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.ErrorContains(t, err, "expected a partition boundary")
+}
