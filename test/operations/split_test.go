@@ -171,6 +171,7 @@ func TestPrepareRange(t *testing.T) {
 		leaders[shard.Route.LeaderNodeId] = true
 	}
 	require.Len(t, leaders, 4)
+	require.Regexp(t, `Pinned: +4 shards stay where an operator put them for up to \d+m`, cluster.mustRun("cluster", "status"))
 
 	cluster.run("shard", "prepare", "--prefix", "cart/", "--at", "order/").RequireFailure(t, exitUsage, "outside")
 	cluster.mustRun("shard", "prepare", "--start", "cart/", "--end", "cart0", "--at", "cart/5")

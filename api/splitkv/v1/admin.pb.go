@@ -621,8 +621,11 @@ type GetClusterResponse struct {
 	ShardStatusAgeSeconds float32            `protobuf:"fixed32,14,opt,name=shard_status_age_seconds,json=shardStatusAgeSeconds,proto3" json:"shard_status_age_seconds,omitempty"`
 	Replication           *ReplicationPolicy `protobuf:"bytes,150,opt,name=replication,proto3" json:"replication,omitempty"`
 	Archive               *ArchiveConfig     `protobuf:"bytes,160,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The shards that relief and balance leave where an operator has put them, and how long the last of them stays.
+	PinnedShardCount    uint32  `protobuf:"varint,210,opt,name=pinned_shard_count,json=pinnedShardCount,proto3" json:"pinned_shard_count,omitempty"`
+	PinRemainingSeconds float32 `protobuf:"fixed32,211,opt,name=pin_remaining_seconds,json=pinRemainingSeconds,proto3" json:"pin_remaining_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -737,6 +740,20 @@ func (x *GetClusterResponse) GetArchive() *ArchiveConfig {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *GetClusterResponse) GetPinnedShardCount() uint32 {
+	if x != nil {
+		return x.PinnedShardCount
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetPinRemainingSeconds() float32 {
+	if x != nil {
+		return x.PinRemainingSeconds
+	}
+	return 0
 }
 
 type GetNodeRequest struct {
@@ -2767,7 +2784,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\"6\n" +
 	"\x11GetClusterRequest\x12!\n" +
-	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xec\x04\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xd0\x05\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -2783,7 +2800,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\x127\n" +
 	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\x12@\n" +
 	"\vreplication\x18\x96\x01 \x01(\v2\x1d.splitkv.v1.ReplicationPolicyR\vreplication\x124\n" +
-	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"R\n" +
+	"\aarchive\x18\xa0\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\x12-\n" +
+	"\x12pinned_shard_count\x18\xd2\x01 \x01(\rR\x10pinnedShardCount\x123\n" +
+	"\x15pin_remaining_seconds\x18\xd3\x01 \x01(\x02R\x13pinRemainingSeconds\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xb2\x06\n" +

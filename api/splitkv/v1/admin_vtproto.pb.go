@@ -191,6 +191,8 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 	r.ShardStatusAgeSeconds = m.ShardStatusAgeSeconds
 	r.Replication = m.Replication.CloneVT()
 	r.Archive = m.Archive.CloneVT()
+	r.PinnedShardCount = m.PinnedShardCount
+	r.PinRemainingSeconds = m.PinRemainingSeconds
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -1234,6 +1236,12 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 		return false
 	}
 	if !this.Archive.EqualVT(that.Archive) {
+		return false
+	}
+	if this.PinnedShardCount != that.PinnedShardCount {
+		return false
+	}
+	if this.PinRemainingSeconds != that.PinRemainingSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2704,6 +2712,21 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PinRemainingSeconds != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.PinRemainingSeconds))))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9d
+	}
+	if m.PinnedShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedShardCount))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
@@ -4829,6 +4852,12 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PinnedShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinnedShardCount))
+	}
+	if m.PinRemainingSeconds != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6967,6 +6996,36 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedShardCount", wireType)
+			}
+			m.PinnedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinRemainingSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.PinRemainingSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12459,6 +12518,36 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedShardCount", wireType)
+			}
+			m.PinnedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinRemainingSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.PinRemainingSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -177,6 +177,10 @@ func (l *leader) describeCluster(now time.Duration) *pb.GetClusterResponse {
 		ClusterVersion:     uint32(ids.DecodeClusterVersion(l.service.cache.settings.Load().GetVersion())),
 	}
 	_, response.UpgradeBlockedReason = l.decideUpgrade()
+	for _, pin := range l.controller.ListPins(now) {
+		response.PinnedShardCount++
+		response.PinRemainingSeconds = max(response.PinRemainingSeconds, float32(pin.Duration.Seconds()))
+	}
 	for _, status := range l.describeNodes(now) {
 		// A removed node stays listed until its replicas have been rebuilt.
 		if status.Node.State != pb.Node_STATE_REMOVED || status.Load.ReplicaCount > 0 {

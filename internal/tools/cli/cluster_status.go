@@ -201,6 +201,10 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse, degradationC
 	}
 	printRow(output, "System shard:", systemState)
 	printRow(output, "Automation:", automation)
+	if cluster.PinnedShardCount > 0 {
+		printRow(output, "Pinned:", fmt.Sprintf("%d shards stay where an operator put them for up to %v, even if other nodes are emptier",
+			cluster.PinnedShardCount, time.Duration(cluster.PinRemainingSeconds+1)*time.Second))
+	}
 	version := fmt.Sprint(ids.DecodeClusterVersion(cluster.ClusterVersion))
 	if cluster.UpgradeBlockedReason != "" {
 		version += "; not raised, because " + cluster.UpgradeBlockedReason
