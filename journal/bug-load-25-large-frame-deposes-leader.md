@@ -71,3 +71,16 @@ Three processes with six shards, each behind `tbf` with a queue of 100 ms, small
 **What failed.** With fragments of 16 KiB and 25 ms of queueing, the term still rose in 7 of 8 simulations at 6 and 10 Mbit/s; with 4 KiB and 10 ms, in 1 of 12, at 6 Mbit/s. The build in the table queued up to 2 MiB, with which `TestReliefOfMildOverloadFailsNoWrite` refused 34 writes. Now 128 KiB behind the first append make a stream.
 
 **Cost.** The shard's own writes wait for the put, where an election could free them if only the leader's link is slow. On a fast link, an isolated put of 1 MB takes six more round trips. Overlapping puts, and those at a cutover, are as before.
+
+## What is left is the link's rate
+
+The known-bug scenario was run with other sizes, 16 seeds each. It offers each follower eight puts in 2.1 s, over a link of 500 KB/s.
+
+| Put, KB | Offered, as a share of the link | Least time to carry them, s | Last put answered after, s | Longest small write, ms |
+|---|---|---|---|---|
+| 100 | 0.67 | 2.3 | 2.3 | 202 to 231 |
+| 150 | 1.0 | 2.4 | 2.4 to 2.5 | 558 to 1,172 |
+| 200 | 1.3 | 3.2 | 2.5 to 3.3 | 793 to 1,304 |
+| 300 | 2.0 | 4.8 | 2.8 to 4.9 | 590 to 1,765, and 2,730 once |
+
+A put is answered before the least time only where the leadership has left the slow link. A small write follows at least one large entry in its shard's log, which takes 0.6 s in the last row, and a cutover needs several commits in a row. Fragments cannot help, because a log is ordered. So the pause holds up to the link's rate and beyond, and fails rarely at twice that rate. Closing that needs large values outside the log's order, or an election whenever a leader's link is slower than its traffic, which is the other half of this issue.
