@@ -2,8 +2,9 @@ package maxprocs
 
 import "runtime/metrics"
 
-// The runtime starts a collection once 70 to 95% of the headroom is allocated.
-const maxHeadroomShare = 0.65
+// The runtime starts a collection at 95% of the headroom or later, unless marking takes a larger part of a cycle.
+// A much earlier one would make it release pages that the next full cycle touches again.
+const maxHeadroomShare = 0.88
 
 // gcCycle follows the allocation since the last collection.
 type gcCycle struct {

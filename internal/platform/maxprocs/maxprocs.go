@@ -36,7 +36,7 @@ func FollowLoad(ctx context.Context) {
 	var cycle gcCycle
 	for ctx.Err() == nil {
 		s.update(sample{time.Now(), cputime.Read(), runqueue.ReadDelays()}, runtime.GOMAXPROCS(0))
-		// GOMAXPROCS cannot change during a collection, so none may start under a limit.
+		// GOMAXPROCS cannot change during a collection, so this starts each one without a limit.
 		if cycle.update(); s.limit != 0 && cycle.isEnding() {
 			setLimit(0)
 			runtime.GC()
