@@ -55,13 +55,10 @@ func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[
 		}
 		return refusals
 	}
-	olderCount := 0
 	for _, item := range items {
-		if q.account.Add(item.GetSize() + RequestOverheadBytes); len(q.items) > 0 && item.GetDeadline().Arrival < q.items[0].GetDeadline().Arrival {
-			olderCount++
-		}
+		q.account.Add(item.GetSize() + RequestOverheadBytes)
 	}
-	q.items = append(slices.Insert(q.items, 0, items[:olderCount]...), items[olderCount:]...)
+	q.items = mergeByArrival(q.items, items)
 	return nil
 }
 
