@@ -67,6 +67,11 @@ func (f *backgroundWriter) SyncData() error {
 	return syncFileData(f.File)
 }
 
+// directoryFile releases the processor during a sync, of which a split makes about ten for each child.
+type directoryFile struct{ vfs.File }
+
+func (f directoryFile) Sync() error { return syncFile(f.File) }
+
 // foregroundReader times the reads that miss the page cache.
 type foregroundReader struct {
 	vfs.File

@@ -132,6 +132,15 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	}
 }
 
+// OpenDir implements vfs.FS.
+func (s *Scheduler) OpenDir(name string) (vfs.File, error) {
+	file, err := s.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return directoryFile{file}, nil
+}
+
 // Create implements vfs.FS.
 func (s *Scheduler) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
