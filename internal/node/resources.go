@@ -49,6 +49,10 @@ func (h replicaHost) GetResourceSignals() (resources signals.Resources) {
 	return resources
 }
 
+func (h replicaHost) MeasureCPUUtilization() float64 {
+	return h.options.GetResourceSignals().CPUUtilization
+}
+
 func (h replicaHost) SumReservedDiskBytes(excluded ids.ShardID) (byteCount int64) {
 	for _, r := range h.replicas.list() {
 		if r.ShardID() != excluded {

@@ -62,6 +62,19 @@ func TestLoadShowsTheWholeSurgeBeforeALoadWindowHasPassed(t *testing.T) {
 	}, withUniformDisks)
 }
 
+func TestSteepSurgeShowsOneWindowAfterItsStart(t *testing.T) {
+	runScenarios(t, map[string]time.Duration{"early": 0, "late": signals.SampleInterval / 2}, func(s *scenario, offset time.Duration) {
+		const baseRate, surgeRate = 800, 50_000
+		base := s.startSurge(baseRate, time.Second)
+		s.RunFor(signals.LoadWindow + offset)
+		base.isStopped = true
+		load := s.startSurge(surgeRate, time.Second)
+		s.RunFor(signals.SampleInterval * 3 / 2)
+		s.InEpsilon(surgeRate, s.getLeaderStatus(s.leader, s.parentID).Load.ArrivalsPerSecond, 0.2)
+		s.stopSurge(load)
+	}, withUniformDisks)
+}
+
 func TestBulkLoadCausesNoRelief(t *testing.T) {
 	const callerCount, recordCount, byteRate = 8, 8, 4 << 20
 	runScenarios(t, map[string]Capacity{

@@ -71,6 +71,8 @@ type Host interface {
 	// IsAwaitingContact reports whether the node started too recently for every running member to have reached it.
 	IsAwaitingContact() bool
 	GetResourceSignals() signals.Resources
+	// MeasureCPUUtilization takes a new reading, whereas that of GetResourceSignals is up to a signals.SampleInterval old.
+	MeasureCPUUtilization() float64
 	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
 	GetClusterVersion() ids.ClusterVersion
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.

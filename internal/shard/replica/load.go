@@ -23,8 +23,10 @@ const (
 	recentWindowCount = int(signals.LoadWindow / signals.SampleInterval)
 	// Once demand has grown by surgeFactor, the mean restarts with the next whole window. Relief
 	// may begin within a LoadWindow, and takes the served rate as the node's capacity.
-	surgeFactor  = 4
-	hotSpotCount = 5
+	surgeFactor = 4
+	// Such growth ends its window as soon as that has minSurgeRequests, so that the whole one starts sooner.
+	minSurgeRequests = 2000
+	hotSpotCount     = 5
 	// peakRateHalfLife spans several windows.
 	peakRateHalfLife = time.Second
 	// abortCooldown separates an aborted split from the next split by size.
@@ -148,9 +150,18 @@ func (m *loadMonitor) tick() {
 	w.minWriteWait = min(w.minWriteWait, m.writeWait)
 	w.minReadWait = min(w.minReadWait,
 		max(l.reads.classes[cheapReads].queue.GetDelay(l.now), l.reads.classes[costlyReads].queue.GetDelay(l.now)))
-	if age := l.now - w.start; age >= maxLoadWindow || age >= signals.SampleInterval-TickInterval/2 && w.arrivalCount >= minWindowRequests {
+	if age := l.now - w.start; age >= maxLoadWindow || age >= signals.SampleInterval-TickInterval/2 && w.arrivalCount >= minWindowRequests ||
+		age >= TickInterval/2 && m.hasSurgeBegun() {
 		m.endWindow(min(age, 2*maxLoadWindow)) // quiescence does not count
 	}
+}
+
+// hasSurgeBegun reports whether the open window already has surgeFactor times the demand of any recent one.
+func (m *loadMonitor) hasSurgeBegun() bool {
+	count := m.window.arrivalCount + m.window.withheldCount
+	return count >= minSurgeRequests && len(m.recentWindows) > 1 && !slices.ContainsFunc(m.recentWindows, func(earlier loadWindow) bool {
+		return float64(count) <= surgeFactor*earlier.getDemandRate()*signals.SampleInterval.Seconds()
+	})
 }
 
 func (m *loadMonitor) endWindow(duration time.Duration) {
@@ -161,8 +172,11 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	}
 	m.sampler.Adjust(float64(w.observedCost)/seconds, l.now)
 	w.seconds = seconds
+	resources := l.shared.Host.GetResourceSignals()
 	if count := len(m.recentWindows); count > 1 && m.recentWindows[count-1].getDemandRate() > surgeFactor*m.recentWindows[0].getDemandRate() {
 		m.recentWindows = m.recentWindows[:0]
+		// The node's last sample may cover mostly the time before the surge.
+		resources.CPUUtilization = max(resources.CPUUtilization, l.shared.Host.MeasureCPUUtilization())
 	}
 	m.recentWindows = append(slices.Delete(m.recentWindows, 0, max(len(m.recentWindows)+1-recentWindowCount, 0)), w)
 	wasSaturated := m.load.GetSaturated()
@@ -171,14 +185,14 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	m.peakRate = max(m.load.AdmittedPerSecond(), m.peakRate*signals.GetDecayFactor(duration, peakRateHalfLife))
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
-		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: l.shared.Host.GetResourceSignals(),
+		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: resources,
 	})
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
 	l.replica.publishStatus()
 	if view := l.replica.View(); m.load.Saturated && !wasSaturated {
 		l.shared.Host.NotifyChange(view, view)
 	}
-	l.replica.flowSignals.isCoreSaturated.Store(l.shared.Host.GetResourceSignals().HasNoIdleCore())
+	l.replica.flowSignals.isCoreSaturated.Store(resources.HasNoIdleCore())
 	l.writes.SetDiskContended(l.shared.IsDiskContended())
 }
 
