@@ -32,6 +32,7 @@ func (n *Node) sampleResources() {
 	resources.Saturated = n.resources.detector.AddSample(resources)
 	wasSaturated := n.shared.Host.GetResourceSignals().Saturated != pb.Resource_RESOURCE_UNSPECIFIED
 	n.resources.latest.Store(&resources)
+	n.shared.Engine.SetCoresBusy(resources.HasBusyCores())
 	n.shared.Snapshots.ObserveForeground(snapshot.Foreground{
 		Delay:          resources.RunQueueDelay + resources.DiskWait + resources.NetworkWait,
 		OperationCount: logStats.SyncDurations.Count + uint64(n.shared.Counters.Reads.Load()),

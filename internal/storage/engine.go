@@ -80,6 +80,7 @@ type Engine struct {
 	scanYielder                *env.Yielder
 
 	flushedBytes atomic.Uint64
+	areCoresBusy atomic.Bool
 }
 
 // NewEngine returns an engine with no open store.

@@ -243,7 +243,12 @@ func (e *Export) Write(directory string) (names []string, err error) {
 // OpenExport is like Open, for the files of an Export or a FileStream. names must
 // come from their writer: a listing of directory would omit a lost file.
 func (e *Engine) OpenExport(directory string, names []string) (*Store, error) {
-	return e.openStore(directory, database.Mode{}, func(db *database.DB) error { return ingestExport(db, names) })
+	return e.openStore(directory, database.Mode{}, func(db *database.DB) error {
+		if e.areCoresBusy.Load() { // The replica has yet to catch up.
+			e.runAfterBusyCores(compactionDelay, maxReliefDuration, db.Compactions.DeferRoutine())
+		}
+		return ingestExport(db, names)
+	})
 }
 
 // ingestExport fails unless every table among names becomes part of db.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,6 +21,8 @@ const garbageSampleCount = 64
 // garbageCollector is the state of CollectGarbage.
 type garbageCollector struct {
 	isRunning atomic.Bool
+	// deferralEnd is zero unless the last run found the cores busy. Only the running task uses it.
+	deferralEnd time.Duration
 	// ctx ends when the store is frozen.
 	ctx    context.Context
 	cancel func()
@@ -61,6 +64,9 @@ func (s *Store) CollectGarbage(flush func()) {
 }
 
 func (s *Store) collectGarbage(flush func()) error {
+	if s.defersGarbageSampling() {
+		return nil
+	}
 	s.db.UpdateStats() // Pebble estimates a flush's deletions some time after it
 	s.mu.Lock()
 	deletions := s.buffer.GetDeletions()

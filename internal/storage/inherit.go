@@ -15,7 +15,8 @@ import (
 const (
 	// firstFlushDelay, with as much jitter, keeps the children's first flushes out
 	// of the moment in which their leaders work off the cutover's backlog.
-	firstFlushDelay = 200 * time.Millisecond
+	// On busy cores that takes longer, so the delay is up to maxFirstFlushDelay.
+	firstFlushDelay, maxFirstFlushDelay = 200 * time.Millisecond, 4 * time.Second
 	// A new child often splits again or moves away, either of which discards a
 	// compaction. It therefore starts only urgent ones for compactionDelay.
 	compactionDelay = 10 * time.Second
@@ -89,10 +90,11 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	handover.parent.PostIO(s.queue.release)
 	runtime := s.engine.options.Runtime
 	runtime.After(compactionDelay, s.DeferCompactions())
+	s.engine.runAfterBusyCores(compactionDelay, maxReliefDuration, s.db.Compactions.DeferRoutine())
 	if len(handover.views) >= writebuffer.MaxSealedCount {
 		runtime.Go(s.startFirstFlush) // each generation adds a table that reads must probe
 	} else {
-		runtime.After(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), s.startFirstFlush)
+		s.engine.runAfterBusyCores(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), maxFirstFlushDelay, s.startFirstFlush)
 	}
 }
 

@@ -145,3 +145,6 @@ func (r Resources) GetOwnCoreUtilization() float64 {
 func (r Resources) HasNoIdleCore() bool {
 	return r.GetOwnCoreUtilization() >= fullUtilization || LacksCores(r.GetOwnCoreUtilization(), r.RunQueueDelay)
 }
+
+// HasBusyCores reports whether the node's own load leaves so little headroom that further work would delay requests.
+func (r Resources) HasBusyCores() bool { return r.GetOwnCoreUtilization() >= minContendedUtilization }

@@ -120,11 +120,12 @@ type demand struct {
 	// creditBytes is what flushes have paid for and compactions have not written.
 	creditBytes int64
 	// progressBytes is what compactions have written since level 0 last shrank, or reached DueDepth.
-	progressBytes int64
-	isReclaiming  bool
-	isPaused      bool
-	isStopped     bool
-	deferralCount int
+	progressBytes     int64
+	isReclaiming      bool
+	isPaused          bool
+	isStopped         bool
+	deferralCount     int
+	isRoutineDeferred bool
 	// noSpaceCount compactions have failed for lack of space since one last succeeded.
 	noSpaceCount int
 }
@@ -184,6 +185,8 @@ func (d *demand) getLimit(baseLimit int) int {
 		return 1
 	case backlog >= urgentBacklog:
 		return baseLimit + 1 + int((backlog-urgentBacklog)/backlogPerCompaction)
+	case d.isRoutineDeferred && !d.isReclaiming && d.permittedDuration == 0 && d.excessSeekCount < maxExcessSeekCount:
+		return 0
 	case isDue && d.deferralCount == 0:
 		return baseLimit
 	case d.creditBytes > 0 && d.deferralCount == 0:

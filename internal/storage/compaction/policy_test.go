@@ -44,6 +44,8 @@ func TestCompactionLimitFollowsTheDemand(t *testing.T) {
 		"idle":                      {func(d *d) { d.countTime(idleTimeout) }, 1},
 		"deferred":                  {func(d *d) { d.Depth, d.deferralCount = DueDepth*urgentBacklog-1, 1 }, 0},
 		"deferred but urgent":       {func(d *d) { d.Depth, d.deferralCount = DueDepth*urgentBacklog, 1 }, 2},
+		"deep on busy cores":        {func(d *d) { d.Depth, d.isRoutineDeferred = DueDepth, true }, 0},
+		"scanned on busy cores":     {func(d *d) { d.excessSeekCount, d.isRoutineDeferred = maxExcessSeekCount, true }, 1},
 		"near pressure":             {func(d *d) { d.Depth = HealthyDepth }, 4},
 		"paused":                    {func(d *d) { d.Depth, d.isPaused = DueDepth*maxBacklog, true }, 0},
 	} {

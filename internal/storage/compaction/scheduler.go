@@ -237,6 +237,12 @@ func (s *Scheduler) Defer() (resume func()) {
 	return func() { s.updateDemand(func(d *demand) { d.deferralCount-- }) }
 }
 
+// DeferRoutine is Defer, but permits the compactions that remove garbage, which may be what keeps the cores busy.
+func (s *Scheduler) DeferRoutine() (resume func()) {
+	s.updateDemand(func(d *demand) { d.isRoutineDeferred = true })
+	return func() { s.updateDemand(func(d *demand) { d.isRoutineDeferred = false }) }
+}
+
 // SetFiles reports the state of the store's files.
 func (s *Scheduler) SetFiles(files Files) { s.updateDemand(func(d *demand) { d.setFiles(files) }) }
 
