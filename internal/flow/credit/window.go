@@ -11,6 +11,8 @@ const (
 	InitialCost = 1024
 	// LocalInitialCost is InitialCost for the small requests of a node's own clients, which it has already received.
 	LocalInitialCost = 8192
+	// backlogInitialCost replaces both after ExpectBacklog.
+	backlogInitialCost = InitialCost / 4
 	// burstCost is what a new flow, or one without a backlog, may send whatever the others use.
 	burstCost = InitialCost / 32
 
@@ -49,6 +51,10 @@ type Window struct {
 	// pool is nil from the first reply on.
 	pool *InitialPool
 }
+
+// ExpectBacklog precedes requests that have waited for another leader's credit. All senders then have
+// such a backlog, as at a cutover, and their initial credits would be a queue of seconds in the new leader.
+func (w *Window) ExpectBacklog() { w.initialCost = min(w.initialCost, backlogInitialCost) }
 
 // GetFreeCost returns the unused credit. While it is positive, a request of any cost
 // may be sent, so an idle flow can always send one.

@@ -100,6 +100,9 @@ func (t *flowTable) admitCalls(f *flow, calls []replica.Call, now time.Duration)
 			c.cost, f.offeredCount = int32(c.computeCost()), f.offeredCount+1
 		}
 	}
+	if f.class == admission.SmallWrites && calls[0].(*call).creditWait > 0 {
+		f.window.ExpectBacklog()
+	}
 	for isDue := now >= f.nextSendTime && !f.hasBacklog(); isDue && len(calls) > 0 && f.window.GetFreeCost() > 0; {
 		next := f.takeCredit(calls[:countForwardable(calls, f.window.GetFreeCost())], now)
 		batches, calls = append(batches, next), calls[len(next.calls):]

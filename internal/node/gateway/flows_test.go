@@ -81,6 +81,19 @@ func TestCallsWithoutCreditFollowASplitAfterTheHoldTimeout(t *testing.T) {
 	require.Equal(t, "z", string(listRequests(f.takeMessage(3).Forward)[0].FirstKey()))
 }
 
+func TestBacklogThatFollowsItsLeaderStartsWithLessCredit(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	for id := range uint64(credit.InitialCost) {
+		f.submit(newPut(2+id, "b"))
+	}
+	f.RunFor(pollInterval)
+	forwardedCount := f.ForwardedCount.Load()
+	f.Routes.Update(newRoute(3, 2, 2, 2, "", ""))
+	f.NotifyChange()
+	f.RunFor(pollInterval)
+	require.EqualValues(t, credit.InitialCost/4, f.ForwardedCount.Load()-forwardedCount)
+}
+
 func TestRepeatedCallPassesCallsWithoutCredit(t *testing.T) {
 	f, first := newFixtureWithoutCredit(t)
 	f.RunFor(time.Millisecond)
