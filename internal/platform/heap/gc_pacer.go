@@ -17,6 +17,9 @@ const (
 	// allocationDecay makes the headroom outlast a few idle seconds.
 	allocationDecay  = 0.98
 	defaultGCPercent = 100
+	// A page fault can cost more than the collections that the page saves. So while the rate's headroom is near its cap, the
+	// goal moves towards the default headroom by at most goalStepBytes in a sample, and a surge uses the pages that are mapped.
+	goalStepBytes = 512 << 10
 	// minHeapBytes is the live heap that the Go runtime assumes at the least.
 	minHeapBytes = 4 << 20
 )
@@ -32,6 +35,7 @@ type gcPacer struct {
 	// limitBytes is the memory limit. Zero means none.
 	limitBytes    uint64
 	headroomBytes float64
+	goalBytes     float64
 	liveBytes     uint64
 	percent       int
 }
@@ -47,7 +51,14 @@ func (p *gcPacer) update(bytesPerSecond, liveBytes uint64, coreCount int) bool {
 	// The default headroom, the size of the live heap, is capped too: a large heap
 	// is mostly caches and tables without pointers, which cost a collection little.
 	heapBytes := float64(max(liveBytes, minHeapBytes))
-	percent := max(int(100*max(p.headroomBytes, min(heapBytes, maxBytes))/heapBytes), 1)
+	headroomBytes := min(heapBytes, maxBytes)
+	if p.headroomBytes >= float64(coreCount*headroomBytesPerCore)/2 {
+		previousBytes := p.goalBytes - heapBytes
+		headroomBytes = min(max(headroomBytes, previousBytes-goalStepBytes), previousBytes+goalStepBytes, maxBytes)
+	}
+	headroomBytes = max(headroomBytes, p.headroomBytes)
+	p.goalBytes = heapBytes + headroomBytes
+	percent := max(int(100*headroomBytes/heapBytes), 1)
 	isMinorChange := liveBytes == p.liveBytes && 4*max(percent, p.percent) < 5*min(percent, p.percent)
 	if p.liveBytes = liveBytes; percent == p.percent || isMinorChange && percent != defaultGCPercent {
 		return false

@@ -39,3 +39,17 @@ func TestGarbageTakesAtMostAFifthOfTheLimit(t *testing.T) {
 		require.EqualValues(t, liveBytes+limitBytes/5, pacer.getGoalBytes())
 	}
 }
+
+func TestBusyNodeKeepsItsGoalWhileTheLiveHeapChanges(t *testing.T) {
+	const liveBytes, coreCount = 300 << 20, 1
+	pacer := gcPacer{percent: defaultGCPercent}
+	pacer.update(0, liveBytes, coreCount)
+	for _, nextBytes := range []uint64{liveBytes * 3 / 2, liveBytes / 2} {
+		pacer.update(100<<20, nextBytes, coreCount)
+		require.InEpsilon(t, 2*liveBytes, pacer.getGoalBytes(), 0.02)
+	}
+	for range time.Minute / sampleInterval {
+		pacer.update(100<<20, liveBytes/2, coreCount)
+	}
+	require.Less(t, pacer.getGoalBytes(), uint64(liveBytes*5/4))
+}
