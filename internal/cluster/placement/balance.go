@@ -49,7 +49,7 @@ func isHarmless(s *shard, kind Kind, from, to *node) bool {
 	} else if s.leader.sendSlots > 0 && s.leader.reportedWork[leaderCost] >= signals.MinSaturatingCost {
 		return false // Its link has no signal until several snapshots have saturated it.
 	}
-	return cost == 0 || to.work[requestCost]+cost < from.work[requestCost] && predictCPU(from, to, cost) <= maxBalanceCPU
+	return cost == 0 || !to.wasRelieved && to.work[requestCost]+cost < from.work[requestCost] && predictCPU(from, to, cost) <= maxBalanceCPU
 }
 
 func (s *Shard) getDataBytes() int64 {

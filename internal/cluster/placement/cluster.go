@@ -81,6 +81,8 @@ type Node struct {
 	hasFailedTransfer bool
 	// hasSnapshotLoad means that its signals still include the work of a snapshot.
 	hasSnapshotLoad bool
+	// wasRelieved means that relief has recently taken work off it.
+	wasRelieved bool
 	// isLagging means that it has long been behind in every busy shard that it follows.
 	isLagging bool
 	// isInCutover means that its work is not known, because a shard has split, and not all children have reported.
@@ -137,6 +139,10 @@ type Shard struct {
 // hasLaggingReplica reports whether the leader says that the replica on n could not take over now.
 func (s *Shard) hasLaggingReplica(n *Node) bool {
 	return slices.ContainsFunc(s.Progress, func(replica *pb.ReplicaStatus) bool { return replica.NodeId == n.Id && !replica.Current })
+}
+
+func (s *Shard) isDisconnectedFrom(n *Node) bool {
+	return slices.ContainsFunc(s.Progress, func(replica *pb.ReplicaStatus) bool { return replica.NodeId == n.Id && replica.Disconnected })
 }
 
 func (s *Shard) hasInFlight(kind Kind) bool {

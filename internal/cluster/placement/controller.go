@@ -24,8 +24,10 @@ const (
 	settleDuration = 2 * time.Second
 	// returnDelay keeps a shard from returning to a node when its load fluctuates.
 	returnDelay = 30 * time.Second
-	minBackOff  = 500 * time.Millisecond
-	maxBackOff  = 30 * time.Second
+	// Relief leaves the counts uneven on purpose, and they do not show the load. For reliefMemory, balance gives a relieved node no busy shard.
+	reliefMemory = 10 * time.Minute
+	minBackOff   = 500 * time.Millisecond
+	maxBackOff   = 30 * time.Second
 	// A node to which a move failed gets no replica for a time that doubles with each failure.
 	minAvoidance = 15 * time.Second
 	maxAvoidance = 10 * time.Minute

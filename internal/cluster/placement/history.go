@@ -16,6 +16,8 @@ const maxLagDuration = 3 * time.Second
 type nodeHistory struct {
 	// snapshotUntil is when the node's signals no longer show the last snapshot that it sent or received.
 	snapshotUntil time.Duration
+	// relievedUntil is reliefMemory after the last action that relieved the node.
+	relievedUntil time.Duration
 	// These follow failed moves and failed transfers to the node.
 	replicaAvoidance, leaderAvoidance avoidance
 }
@@ -95,7 +97,7 @@ func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 	for id, history := range c.nodes {
 		if n := cluster.findNode(id); n != nil {
 			n.isAvoided, n.hasFailedTransfer = history.replicaAvoidance.isActive(now, n), history.leaderAvoidance.isActive(now, n)
-			n.hasSnapshotLoad = now < history.snapshotUntil
+			n.hasSnapshotLoad, n.wasRelieved = now < history.snapshotUntil, now < history.relievedUntil
 		}
 	}
 	c.updateLag(now, cluster)
@@ -206,10 +208,14 @@ func (c *Controller) recordActivity(now time.Duration, s *Shard, action Action) 
 	for _, replica := range s.Replicas {
 		if o := c.overloads[replica.NodeID()]; o != nil && (action.Kind == SplitShard || action.From == replica.NodeID()) {
 			o.actionTime = now
+			history := c.nodes[replica.NodeID()]
+			history.relievedUntil = now + reliefMemory
+			c.nodes[replica.NodeID()] = history
 		}
 	}
 	for _, id := range []ids.NodeID{action.To, action.Source} {
-		if history := c.nodes[id]; action.Kind == MoveReplica {
+		// A new replica that becomes the leader also works off the backlog of its move.
+		if history := c.nodes[id]; action.Kind == MoveReplica || action.Kind == TransferLeader && now < history.snapshotUntil {
 			history.snapshotUntil = now + settleDuration
 			c.nodes[id] = history
 		}

@@ -282,7 +282,7 @@ func (s *shard) hasAvailableVoters() bool {
 func (s *shard) findLeaderTarget(compare func(a, b *node) int) *node {
 	var best *node
 	for _, n := range s.voters {
-		if n != s.leader && n.isAvailable() && n.isHealthy() && (best == nil || compare(n, best) < 0) {
+		if n != s.leader && n.isAvailable() && n.isHealthy() && !s.isDisconnectedFrom(n.Node) && (best == nil || compare(n, best) < 0) {
 			best = n
 		}
 	}

@@ -19,6 +19,10 @@ const (
 	toleratedSkew         = 1.15
 	// A saturated node serves about its capacity, so only demand of minUnmetDemandRatio times that is a growing backlog.
 	minUnmetDemandRatio = 1.05
+	// An urgent move takes about a third of its source's core. Below minUrgentDemandRatio, that adds more to the backlog than its earlier end saves.
+	minUrgentDemandRatio = 1.25
+	// A move costs both nodes CPU. So a target without headroom must have at most maxBusyTargetShare of the source's work.
+	maxBusyTargetShare = 0.5
 	// A shard is hot if it takes minHotShare of its leader's capacity.
 	minHotShare = 0.1
 	// A node at maxDrainingUtilization of its capacity can work off a backlog.
@@ -98,17 +102,17 @@ func (r *reliefRound) awaitsLeaderMoves(n *node) bool {
 	if n.overload.resource != pb.Resource_RESOURCE_CPU {
 		return false
 	}
-	remainingCost, leadsHotShard := n.work[requestCost], false
+	remainingCost, hasLeaderMove := n.work[requestCost], false
 	for _, s := range n.shards {
 		switch cost := s.leaderWork[requestCost]; {
-		case s.Leader != n.getID() || s.pinned || cost < minHotShare*n.overload.capacity:
+		case s.pinned || !n.leadsHotShard(s):
 		case s.leader != n:
-			leadsHotShard = true
+			hasLeaderMove = true
 		case r.findTarget(s, n, n) != nil:
-			remainingCost, leadsHotShard = remainingCost-cost, true
+			remainingCost, hasLeaderMove = remainingCost-cost, true
 		}
 	}
-	return leadsHotShard && remainingCost <= maxDrainingUtilization*n.overload.capacity
+	return hasLeaderMove && remainingCost <= maxDrainingUtilization*n.overload.capacity
 }
 
 func (p *planner) newReliefRound() *reliefRound {
@@ -156,7 +160,7 @@ func (n *node) canTakeWork() bool {
 
 // canTakeLeader ignores the signals of a node that has just received a snapshot, if from cannot wait for them to settle.
 func (n *node) canTakeLeader(from *node) bool {
-	return n.canTakeWork() || n.hasSnapshotLoad && n.overload == nil && from.hasUnmetDemand()
+	return n.canTakeWork() || n.hasSnapshotLoad && n.overload == nil && from.hasCPUDemand(minUnmetDemandRatio)
 }
 
 // compareTargets ranks nodes by the work of their machines, whose cores and disk they share.
@@ -206,7 +210,7 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 		} else if to := r.findTarget(s, from, leaving); to != nil {
 			move := Action{
 				Kind: MoveReplica, Shard: s.ShardID(), From: leaving.getID(), To: to.getID(), Source: source.getID(),
-				Reason: reliefReasons[from.overload.resource], IsUrgent: from.hasUnmetDemand(),
+				Reason: reliefReasons[from.overload.resource], IsUrgent: from.needsUrgentMoves(),
 			}
 			for index, other := range s.running {
 				move.ConcurrentTargets[index] = other.To
@@ -218,22 +222,38 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 	return false
 }
 
-// hasUnmetDemand reports whether the overloaded node's cores cannot serve its present work.
-func (n *node) hasUnmetDemand() bool {
-	return n.overload.resource == pb.Resource_RESOURCE_CPU && n.reportedWork[requestCost] > minUnmetDemandRatio*n.overload.capacity
+// hasCPUDemand reports whether the overloaded node's present work exceeds ratio times what its cores can serve.
+func (n *node) hasCPUDemand(ratio float64) bool {
+	return n.overload.resource == pb.Resource_RESOURCE_CPU && n.reportedWork[requestCost] > ratio*n.overload.capacity
 }
 
-// findLeavingVoter returns the voter whose move would relieve from, or nil if s cannot move now. While requests
-// queue up, a silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
+// findLeavingVoter returns the voter whose move would relieve from, or nil if s cannot move now. If from could not work
+// off a backlog, a hot shard's silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
 func (s *shard) findLeavingVoter(from *node) *node {
 	if s.canMove(from) {
 		return from
 	}
 	index := slices.IndexFunc(s.voters, func(n *node) bool { return n.Health != Live })
-	if index < 0 || s.busy || s.leader != from || !from.hasUnmetDemand() {
+	if index < 0 || s.busy || s.leader != from || !from.hasCPUDemand(maxDrainingUtilization) || !from.leadsHotShard(s) {
 		return nil
 	}
 	return s.voters[index]
+}
+
+// needsUrgentMoves compares the demand of the shards that n leads with what they serve. The node's
+// capacity would mislead: it is a peak, and it counts followers' work that other leaders limit.
+func (n *node) needsUrgentMoves() bool {
+	var servedCost, demandedCost float64
+	for _, s := range n.shards {
+		if s.Leader == n.getID() {
+			servedCost, demandedCost = servedCost+signals.GetLeaderCost(s.Load), demandedCost+s.leaderWork[requestCost]
+		}
+	}
+	return n.overload.resource == pb.Resource_RESOURCE_CPU && demandedCost > minUrgentDemandRatio*servedCost
+}
+
+func (n *node) leadsHotShard(s *shard) bool {
+	return s.Leader == n.getID() && s.leaderWork[requestCost] >= minHotShare*n.overload.capacity
 }
 
 // canMove allows a move off from beside others for relief, unless from is their source.
@@ -282,7 +302,8 @@ func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 	for _, to := range r.candidates {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
-		if !isFull && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
+		canAfford := to.hasHeadroom() || to.work[d] <= maxBusyTargetShare*from.work[d]
+		if !isFull && canAfford && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(s, from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, leaving) <= tolerated && !r.conflictsWithLeaving(s, leaving, to) {
 			best = to

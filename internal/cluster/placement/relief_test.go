@@ -413,18 +413,62 @@ func TestMovesAreUrgentOnlyIfTheSplitDoesNotSuffice(t *testing.T) {
 	}
 }
 
-func TestUnmetDemandReplacesASilentVoterBeforeItsTimeout(t *testing.T) {
-	for writesPerSecond, expectsMoves := range map[float64]bool{140_000: false, 200_000: true} {
+func TestSaturationReplacesASilentVoterBeforeItsTimeout(t *testing.T) {
+	for writesPerSecond, expected := range map[float64]struct{ hasMoves, isUrgent bool }{110_000: {}, 140_000: {true, false}, 200_000: {true, true}} {
 		m := newModel(9)
 		m.Nodes[2].Health = Suspect
 		for index := range ids.NodeID(8) {
 			m.addShard(writesPerSecond/8, 1+index%2, 2-index%2, 3)
 		}
 		actions := m.run(t, 5*time.Second)
-		require.Equal(t, expectsMoves, countActions(actions, MoveReplica) > 0, writesPerSecond)
+		require.Equal(t, expected.hasMoves, countActions(actions, MoveReplica) > 0, writesPerSecond)
 		require.Less(t, m.getPeakDemand(), 1.0)
-		require.True(t, !expectsMoves || actions[0].From == 3, "the first action does not replace the silent voter")
+		if expected.hasMoves {
+			require.EqualValues(t, 3, actions[0].From, "the first action does not replace the silent voter")
+			require.Equal(t, expected.isUrgent, actions[0].IsUrgent, writesPerSecond)
+		}
 	}
+}
+
+func TestReliefMovesNothingToBusyNodesWithSimilarWork(t *testing.T) {
+	for queueingDelaySeconds, expectsMoves := range map[float64]bool{0: true, 0.01: false} {
+		m := newModel(9)
+		for index := range ids.NodeID(90) {
+			first := 1 + index/30*3
+			m.addShard(map[bool]float64{true: 6200, false: 4300}[first == 1], first+index%3, first+(index+1)%3, first+(index+2)%3)
+		}
+		for index := range m.Nodes {
+			m.Nodes[index].Load.QueueingDelaySeconds = queueingDelaySeconds
+		}
+		m.servesAll = true
+		require.Equal(t, expectsMoves, countActions(m.run(t, 5*time.Second), MoveReplica) > 0, queueingDelaySeconds)
+	}
+}
+
+func TestReliefTransfersNoLeadershipToADisconnectedVoter(t *testing.T) {
+	m := newModel(6)
+	for index := range 8 {
+		m.addShard(15_000, 1, 2, 3)
+		m.Shards[index].Progress = []*pb.ReplicaStatus{{NodeId: 3, Disconnected: true}}
+	}
+	actions := m.decide()
+	require.Positive(t, countActions(actions, TransferLeader))
+	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.To == 3 }))
+}
+
+func TestBalanceReturnsNoBusyShardToARelievedNode(t *testing.T) {
+	m := newModel(9)
+	m.addShard(130_000, 1, 2, 3)
+	for index := range ids.NodeID(54) {
+		m.addShard(1000, 1+index%9, 1+(index+3)%9, 1+(index+6)%9)
+	}
+	m.Shards[0].Load.DiskBytes = 2 << 30
+	relievedNodes := map[ids.NodeID]bool{}
+	for _, action := range m.run(t, reliefMemory/2) {
+		relievedNodes[action.From] = relievedNodes[action.From] || action.Reason == ReasonCPU
+		require.False(t, action.Reason == ReasonBalance && relievedNodes[action.To], action)
+	}
+	require.True(t, relievedNodes[1])
 }
 
 func TestFollowersStayUntilTheLeadersHaveLeft(t *testing.T) {
