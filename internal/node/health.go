@@ -67,6 +67,7 @@ func (s *healthSampler) updateVerdict() {
 		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending, IsCatchingUp: now < s.catchUpEnd,
 		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount,
 		CPUUtilization:   resources.GetOwnCoreUtilization(),
+		UncommittedBytes: shared.WriteScheduler.GetUncommittedBytes(),
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,
 	}, now)
 	for _, peer := range shared.Health.ListUrgentPeers() {

@@ -24,6 +24,7 @@ func (n *Node) sampleResources() {
 		WrittenBytes: int64(logStats.WrittenBytes), PendingBytes: n.shared.Log.PendingBytes(),
 	}, n.shared.Runtime.Elapsed())
 	resources.NetworkWait = n.shared.Peers.GetQueueingDelay()
+	resources.IsLinkFull = n.shared.Health.IsLinkFull()
 	for _, r := range n.replicas.list() {
 		if !r.View().IsFrozen {
 			resources.StoragePressure = max(resources.StoragePressure, min(r.GetStoragePressure(), 1))

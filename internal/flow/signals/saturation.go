@@ -126,7 +126,7 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 		return pb.Resource_RESOURCE_CPU
 	case isReadBound, isWriteBound && sample.Node.DiskWait > max(sample.Node.NetworkWait, MaxWait):
 		return pb.Resource_RESOURCE_DISK
-	case isWriteBound:
+	case isWriteBound, isBusy && sample.Node.IsLinkFull:
 		return pb.Resource_RESOURCE_NETWORK
 	}
 	return pb.Resource_RESOURCE_UNSPECIFIED

@@ -35,6 +35,8 @@ type Resources struct {
 
 	// NetworkWait is how much longer than the shortest the round trips to most peers take.
 	NetworkWait time.Duration
+	// IsLinkFull means that the node's own entries cause that wait. Its writes then queue in the link before they do in a shard.
+	IsLinkFull bool
 
 	// Saturated is the result of the node's NodeDetector.
 	Saturated pb.Resource

@@ -97,6 +97,19 @@ func (v *healthView) findWorstLink() (roundTrip time.Duration, lossRate float64)
 	return roundTrip, lossRate
 }
 
+// findShortestRoundTrip covers the node's links to the others of voterSets.
+func (v *healthView) findShortestRoundTrip(voterSets [][]ids.NodeID) time.Duration {
+	roundTrip := unknownLatency
+	for _, voters := range voterSets {
+		for _, voter := range voters {
+			if link, isKnown := v.nodes[v.self].links[voter]; isKnown {
+				roundTrip = min(roundTrip, link.roundTrip)
+			}
+		}
+	}
+	return roundTrip
+}
+
 func (v *healthView) getLogSync(node ids.NodeID) time.Duration {
 	if v.ignoresSyncs {
 		return 0

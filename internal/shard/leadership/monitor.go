@@ -30,6 +30,8 @@ type Readings struct {
 	IsCatchingUp              bool
 	RunQueueDelay             time.Duration
 	CoreCount, CPUUtilization float64
+	// UncommittedBytes is the size of the entries that the node's leaders are replicating.
+	UncommittedBytes int
 	// GetSegmentCounts returns the cumulative counts of the TCP segments to a peer.
 	GetSegmentCounts func(ids.NodeID) (sentCount, lostCount int64)
 	// VoterSets holds the distinct, ascending lists of voters of the shards in which the node votes.
@@ -126,6 +128,7 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 		m.reportsValidFrom = now + congestionLifetime + sampleLifetime
 	}
 	isCongested := now >= m.reportsValidFrom && next.view.isReportedCongested(readings.VoterSets)
+	m.verdict.observeQueue(isCongested || isSuspect, readings.UncommittedBytes, next.view.findShortestRoundTrip(readings.VoterSets), now)
 	m.verdict.update(isCongested || isSuspect, isCongested || isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	if !m.verdict.isSlow {
 		next.slowReason = ""
@@ -197,16 +200,15 @@ func (m *Monitor) buildConfirmingView(view healthView) healthView {
 	// Idle links are seldom measured. So a burst seems to last, and a slowdown of the whole network first looks like this node's.
 	view.minMeasuredAt = m.verdict.suspicionStart
 	view.minOwnMeasuredAt = m.verdict.suspicionStart + confirmationPeriod - maxEvidenceStep
-	if m.verdict.suspectDuration >= confirmationPeriod {
-		return view
-	}
 	// The queue of the node's own entries, which would follow the leadership, interrupts the suspicion
 	// whenever their limit drains it. So round trips then count only as far as a wait for a core explains them.
 	own := view.nodes[m.self]
 	own.links = maps.Clone(own.links)
 	for node, link := range own.links {
-		link.roundTrip = min(link.roundTrip, 2*own.schedulingDelay)
-		own.links[node] = link
+		if m.verdict.mayIncludeOwnQueue(m.peers[node].roundTrips.lastTime - link.latestRoundTrip) {
+			link.roundTrip = min(link.roundTrip, 2*own.schedulingDelay)
+			own.links[node] = link
+		}
 	}
 	view.nodes = maps.Clone(view.nodes)
 	view.nodes[m.self] = own
@@ -226,6 +228,9 @@ func (m *Monitor) ListUrgentPeers() []ids.NodeID { return m.published.Load().urg
 func (m *Monitor) GetMaxUncommittedBytes() int {
 	return m.published.Load().verdict.getMaxUncommittedBytes()
 }
+
+// IsLinkFull reports whether the node's round trips have repeatedly been long until it held its own entries back.
+func (m *Monitor) IsLinkFull() bool { return m.published.Load().verdict.isLinkFull }
 
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }

@@ -56,6 +56,7 @@ func (m *model) runFor(duration time.Duration) {
 		}
 		if leader := &impairments[m.leader]; leader.linkBytesPerSecond > 0 {
 			queuedBytes := cmp.Or(m.monitors[m.leader].GetMaxUncommittedBytes(), 12<<20)
+			m.readings[m.leader].UncommittedBytes = queuedBytes
 			leader.sendDelay += time.Duration(queuedBytes) * time.Second / time.Duration(leader.linkBytesPerSecond)
 		}
 		for index, monitor := range m.monitors {
@@ -171,11 +172,12 @@ func TestLeaderThatSaturatesItsCoresIsNotSlow(t *testing.T) {
 }
 
 func TestLeaderThatSaturatesItsLinkIsSlowOnlyWithAddedDelay(t *testing.T) {
-	for _, mebibytesPerSecond := range []int64{20, 40, 100, 400} {
+	for _, mebibytesPerSecond := range []int64{5, 20, 40, 100, 400} {
 		m := newModel()
 		m.leaderImpairment = impairment{linkBytesPerSecond: mebibytesPerSecond << 20}
 		m.runFor(time.Minute)
 		require.Zero(t, m.transferCount, "%d MiB/s", mebibytesPerSecond)
+		require.Equal(t, mebibytesPerSecond <= 40, m.monitors[m.leader].IsLinkFull(), "%d MiB/s", mebibytesPerSecond)
 		m.leaderImpairment.sendDelay = 150 * time.Millisecond
 		m.runFor(1200 * time.Millisecond)
 		require.Equal(t, 1, m.transferCount, "%d MiB/s", mebibytesPerSecond)

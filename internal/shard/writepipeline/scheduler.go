@@ -72,6 +72,16 @@ func (s *Scheduler) SetLogShare(sample LogSample, now time.Duration) {
 	s.isDiskBusy = sample.Share >= minBusyLogShare || s.disk.limit > 0
 }
 
+// GetUncommittedBytes returns the size of the entries that all leaders have in their logs' and links' queues.
+func (s *Scheduler) GetUncommittedBytes() (byteCount int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.windows {
+		byteCount += w.proposedBytes - w.committedBytes
+	}
+	return byteCount
+}
+
 // JoinScheduler subjects the Pipeline to s. It shares a window with those that have the same voters, in ascending
 // order. Any task may call wake, which must not block, and after which the owner calls IsEntryDue again.
 func (p *Pipeline[C]) JoinScheduler(s *Scheduler, voters []ids.NodeID, wake func(), now time.Duration) {
