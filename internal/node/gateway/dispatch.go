@@ -56,8 +56,8 @@ func (g *Gateway) dispatch(calls []replica.Call) {
 // dispatchShard handles calls that share route, which is nil if none is known.
 func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	changeCount := g.waiting.changeCount.Load()
-	view := &replica.View{}
-	if local := g.GetReplica(route.GetShard().ShardID()); local != nil {
+	view, local := &replica.View{}, g.GetReplica(route.GetShard().ShardID())
+	if local != nil {
 		if view = local.View(); view.IsLeader && !view.IsFrozen {
 			g.attachRoutes(route, calls)
 			g.attachAdvice(calls)
@@ -70,7 +70,9 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		calls = g.forwardFollowerReads(route, calls)
 	}
 	// A voter that knows no leader expects one soon; a frozen parent expects its children. A learner knows none during its snapshot.
-	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self).IsVoter()
+	// Nor does a voter that is not running, such as a child that is still being cut, so it follows the route.
+	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self).IsVoter() &&
+		(local != nil || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(g.Self))
 	now := g.Runtime.Elapsed()
 	isIsolated := expectsLeader && g.isNewlyIsolated(route.GetShard(), now)
 	var waiting []replica.Call

@@ -12,6 +12,8 @@ type Config struct {
 	SplitBufferDiskBytes int64
 	// AutoSplitBytes is the size at which a shard splits by itself.
 	AutoSplitBytes int64
+	// MinDeferredCutBytes is the size from which a saturated leader leaves the cut before a cutover to its followers.
+	MinDeferredCutBytes int64
 	// DiskReserveBytes is the free space below which a node refuses writes.
 	DiskReserveBytes int64
 	// LogRetainBytes is how much of the node's log stays without a hold, and LogHoldBytes the most that holds keep.
@@ -40,6 +42,7 @@ func (c Config) WithDefaults() Config {
 		// An eight-minute cut at 60,000 writes/s records about 10 GiB.
 		SplitBufferDiskBytes:   cmp.Or(c.SplitBufferDiskBytes, 32<<30),
 		AutoSplitBytes:         cmp.Or(c.AutoSplitBytes, 50<<30),
+		MinDeferredCutBytes:    cmp.Or(c.MinDeferredCutBytes, 1<<30),
 		DiskReserveBytes:       cmp.Or(c.DiskReserveBytes, 512<<20),
 		LogFlushBytes:          cmp.Or(c.LogFlushBytes, c.LogRetainBytes, 512<<20),
 		LogRetainBytes:         cmp.Or(c.LogRetainBytes, 512<<20),

@@ -74,7 +74,7 @@ func (a *applier) startStaging() {
 	}
 	children := reshard.DescribeChildren(a.Split, a.Shard)
 	if !slices.ContainsFunc(children, a.hasRecord) {
-		a.staging = a.newStaging(children, false)
+		a.staging = a.newStaging(children, a.mayDeferCut())
 	}
 }
 

@@ -32,6 +32,7 @@ type splitCoordinator struct {
 	leader *leader
 	// isStarting is set from a request until its begin entry has been applied.
 	isStarting bool
+	deferral   cutDeferral
 	pressure   float64
 	reports    reshard.Coordinator
 	// catchUpStarts holds, for each lagging member, since when the cutover has waited and writes have been paced for it.
@@ -223,6 +224,7 @@ func (c *splitCoordinator) tick() {
 		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
 		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
 		member.IsLeader = replica.ReplicaID() == l.replica.id
+		member.DefersCut = member.IsLeader && applied.staging != nil && applied.staging.Progress().IsDeferred
 		if member.IsCatchingUp = c.isCatchingUp(replica); member.IsCatchingUp {
 			catchUpStarts[replica.ReplicaID()] = cmp.Or(c.catchUpStarts[replica.ReplicaID()], l.now)
 		}

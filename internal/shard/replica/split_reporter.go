@@ -87,6 +87,9 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 			s.staging, s.meter = staging, split.Meter{}
 		}
 		progress, diskCap := staging.Progress(), r.shared.Config.SplitBufferDiskBytes
+		if progress.IsDeferred && (r.leader == nil || !r.leader.coordinator.canDeferCut()) {
+			staging.Start()
+		}
 		// The log that could refill the memory table counts as buffer too.
 		progress.DiskBytes += r.group.log.BytesAfter(r.getDurableIndex())
 		raiseTo(&r.shared.Counters.PeakBufferMemoryBytes, progress.MemoryBytes)

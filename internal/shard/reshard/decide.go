@@ -23,6 +23,8 @@ type Member struct {
 	IsSlow bool
 	// IsLeader is whether it leads the parent.
 	IsLeader bool
+	// DefersCut is whether it will cut only after the cutover.
+	DefersCut bool
 	// IsCatchingUp is whether it acknowledges the parent's entries, and is applying a backlog of them.
 	// It would vote in no child until it had, so the children could not survive a crash that the parent can.
 	IsCatchingUp bool
@@ -70,7 +72,7 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 		case member.IsReady():
 			readyCount++
 		case isLeaderSlow && member.Progress.Phase == pb.SplitPhase_SPLIT_PHASE_READY:
-		case !member.IsSlow:
+		case !member.IsSlow && !member.DefersCut:
 			stragglerCount++
 		}
 		if member.Progress.Phase == pb.SplitPhase_SPLIT_PHASE_READY {

@@ -17,6 +17,7 @@ type Bottleneck string
 const (
 	bottleneckFlush       Bottleneck = "the parent's flush"
 	bottleneckDisk        Bottleneck = "the disk"
+	bottleneckOtherCuts   Bottleneck = "the other replicas' cuts"
 	bottleneckCopyRate    Bottleneck = "the copy rate"
 	bottleneckCompactions Bottleneck = "the children's compactions"
 	bottleneckIndexes     Bottleneck = "the table indexes"
@@ -25,6 +26,8 @@ const (
 // Progress describes a Staging.
 type Progress struct {
 	Stage Stage
+	// IsDeferred means that the cut waits for Start.
+	IsDeferred bool
 	// Bottleneck is empty in StageReady and StageFailed.
 	Bottleneck Bottleneck
 	// ArrivedBytes is the cumulative size of the rows that the parent has applied.

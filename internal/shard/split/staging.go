@@ -36,7 +36,7 @@ type StagingOptions struct {
 	Parent  *storage.Store
 	// Directory is this split's scratch directory.
 	Directory string
-	// Children is in key order. If Deferred, it may omit children.
+	// Children is in key order. If Start will not be called, it may omit children.
 	Children []Child
 	// Copy selects the cut that rewrites the rows, instead of linking files.
 	Copy bool
@@ -48,7 +48,7 @@ type StagingOptions struct {
 	// at or after which it must have been sealed. Otherwise the cut takes the files
 	// as they are, and the children get the rest as they get later changes.
 	WaitsForFlush bool
-	// Deferred builds nothing until Activate.
+	// Deferred builds nothing until Start or Activate.
 	Deferred bool
 }
 
@@ -95,12 +95,22 @@ const pollInterval = 20 * time.Millisecond
 // over if there is none that is usable. It returns at once.
 func StartStaging(options StagingOptions) *Staging {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("directory", options.Directory)
-	s := &Staging{options: options, progress: Progress{Bottleneck: bottleneckDisk}, released: make([]bool, len(options.Children))}
+	s := &Staging{options: options, progress: Progress{Bottleneck: bottleneckOtherCuts, IsDeferred: true}, released: make([]bool, len(options.Children))}
 	s.SetCopyRate(cmp.Or(options.CopyBytesPerSecond, defaultCopyBytesPerSecond))
 	if !options.Deferred {
-		s.postStep(s.begin)
+		s.Start()
 	}
 	return s
+}
+
+// Start ends StagingOptions.Deferred. Later calls have no effect.
+func (s *Staging) Start() {
+	s.updateProgress(func(p *Progress) {
+		if p.IsDeferred {
+			p.IsDeferred, p.Bottleneck = false, bottleneckDisk
+			s.postStep(s.begin)
+		}
+	})
 }
 
 // postStep runs step on the I/O queue, unless the staging has stopped by then.
