@@ -73,6 +73,8 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	// Nor does a voter that is not running, such as a child that is still being cut, so it follows the route.
 	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self).IsVoter() &&
 		(local != nil || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(g.Self))
+	// The route of a child has no term until it starts. The calls that its parent hands back may be older than electionWait.
+	isFirstLeader := expectsLeader && route.GetTerm() == 0 && route.GetLeaderNodeId() == uint64(g.Self)
 	now := g.Runtime.Elapsed()
 	isIsolated := expectsLeader && g.isNewlyIsolated(route.GetShard(), now)
 	var waiting []replica.Call
@@ -85,7 +87,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			c.fail(pb.Outcome_OUTCOME_REJECTED, isolated)
 		case now-c.arrival >= probeInterval && g.forwarder.isUnreachable(c, route):
 			c.fail(pb.Outcome_OUTCOME_REJECTED, unreachable)
-		case expectsLeader && now-c.arrival < electionWait:
+		case expectsLeader && now-c.arrival < electionWait, isFirstLeader && now-c.arrival-c.creditWait < holdTimeout:
 			waiting = append(waiting, c)
 		case c.mustReturn && expectsLeader: // the response must name the successor
 			waiting = append(waiting, c)
