@@ -40,6 +40,8 @@ type call struct {
 	message *pb.Request
 	write   *kv.PreparedWrite
 	size    int
+	// confirmation is nil unless the call has met a cutover.
+	confirmation *replica.Confirmation
 	// routes and advice go out with the response.
 	routes []*pb.Route
 	advice *pb.RelayAdvice
@@ -81,6 +83,10 @@ func (c *call) detachFromBatch() *call {
 }
 
 func (c *call) Prefetch() { prefetch.Object(c) }
+
+func (c *call) SetConfirmation(confirmation *replica.Confirmation) { c.confirmation = confirmation }
+
+func (c *call) GetConfirmation() *replica.Confirmation { return c.confirmation }
 
 func (c *call) GetSize() int { return c.size }
 

@@ -148,6 +148,9 @@ type Call interface {
 	RespondPlain(kv.PlainResponse)
 	// Prefetch starts to load the call into the processor's cache.
 	Prefetch()
+	// SetConfirmation stores what GetConfirmation returns. It does not leave the node.
+	SetConfirmation(*Confirmation)
+	GetConfirmation() *Confirmation
 	// Reroute returns a request that had no effect, for the shard's current
 	// leader or its children to serve.
 	Reroute()

@@ -270,8 +270,7 @@ func (w *writePipeline) expire() {
 // rerouteUnevaluated hands back every call that no entry holds. A running
 // fetch follows when it ends.
 func (w *writePipeline) rerouteUnevaluated() {
-	reroute(w.RemoveFetched(math.MaxInt64))
-	reroute(w.queue.RemoveAll())
+	reroute(w.leader.clockGate.keepConfirmations(append(w.RemoveFetched(math.MaxInt64), w.queue.RemoveAll()...)))
 }
 
 // isEntryImminent is false once entries have stopped, even if writes are waiting.
