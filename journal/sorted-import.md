@@ -149,6 +149,11 @@ The caller proves its own access by the digest of the file's first 64 KiB, since
 
 A restore keeps sixteen loads in flight for each leader, because its cluster is not in service. Other writes then have a p99 of 0.8 to 1.8 s.
 
+## Growth
+
+From 3 to 9 nodes of one core, with 128 MiB of 256-byte values for each node, backups grew 3.0 times and restores 3.2 times. Imports grew only 1.6 times. Their three commands took 10 core-seconds of the 17 that their cores,
+which also ran the proxy, had. The nodes' CPU for a GiB rose from 19 to 31 core-seconds, which was not traced.
+
 ## What remains
 
 - **The target of 200 MiB/s for each node** is met only if a node's rate is what it stores, which with three nodes is the whole input, and with 64 bytes only in half of the runs.
