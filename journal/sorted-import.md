@@ -118,6 +118,8 @@ That change alone, in turn on a quiet machine, with 4 GiB of 256-byte values in 
 | Other writes' p99 during the import; the restore, ms | 2,149, 758; 831, 1,602 | 235, 166; 548 |
 | The backup that follows the import, MiB/s | 654, 1,163 | 1,544, 1,669 |
 
+A second series, with 2 GiB on reserved cores of a busy machine, also ran out of time. One flush imported 269 and 307 MiB/s and restored 355 and 303. Two flushes, between those runs, imported 362 and restored 356.
+
 **Wrong guess: that loads compact by a defect.** Compactions took under 5% during a restore. The likely cause is the benchmark's other client, whose deletions in every section overlap the loaded ranges.
 
 **The limit is now the nodes' CPU.** They take 25 to 29 core-seconds for a GiB of 256-byte values, and 43 to 50 with 64, where the target allows 20. Twelve cores could so reach 430 to 500 and 245 to 290 MiB/s,
@@ -148,6 +150,14 @@ The caller proves its own access by the digest of the file's first 64 KiB, since
 | Now | 274, 247, 283; 178 | 1.0 to 1.1 |
 
 A restore keeps sixteen loads in flight for each leader, because its cluster is not in service. Other writes then have a p99 of 0.8 to 1.8 s.
+
+## Backups to S3
+
+One node of four cores writes 248 to 256 MiB/s of 256-byte values into SeaweedFS, and 169 to 177 of 64-byte values, with 0.8 GiB. With 1.5 GiB those reached 199, and about 240 while pieces were streaming:
+a backup right after a load first waits about a second for its flush. A node writes two pieces at once, by design, and used 1.4 to 2.2 cores. The server used four, half of that for MD5.
+
+**Wrong guess: that two parts in flight for each piece were the limit.** With 0.6 GiB, three gave 53, 171 and 174 MiB/s, and two gave 163, 163 and 156. That is not worth 16 MiB more for each stream.
+The first backup into a new server was slow in two series of three, with 149 and 53 MiB/s. In the first, all processes were idle for 4 s before any piece was written; the cause was not traced.
 
 ## Growth
 
