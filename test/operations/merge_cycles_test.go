@@ -110,10 +110,14 @@ func (c testCluster) runSale(kv *client.Client, event int) {
 func (c testCluster) measureResources() map[string]float64 {
 	time.Sleep(*settleDelay)
 	usage := map[string]float64{"shards": float64(len(c.listShards()))}
+	for range 2 { // The second collection empties the pools. Resident memory would show the collector's pacing instead.
+		harness.FetchURL(c.t, "http://"+c.HTTPAddress(0)+"/debug/pprof/heap?gc=1", nil)
+	}
 	_, metrics := harness.FetchURL(c.t, "http://"+c.HTTPAddress(0)+"/metrics", nil)
-	for _, match := range regexp.MustCompile(`(?m)^(process_resident_memory_bytes|process_open_fds) (.*)$`).FindAllStringSubmatch(metrics, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^(go_memstats_heap_alloc_bytes|process_open_fds) (.*)$`).FindAllStringSubmatch(metrics, -1) {
 		usage[match[1]], _ = strconv.ParseFloat(match[2], 64)
 	}
+	c.t.Log(regexp.MustCompile(`(?m)^process_resident_memory_bytes .*$`).FindString(metrics))
 	for index := range c.Endpoints() {
 		layout := catalog.Layout(c.NodeDirectory(index))
 		for name, directory := range map[string]string{"store_bytes": layout.Stores(), "disk_bytes": string(layout)} {

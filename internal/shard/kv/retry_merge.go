@@ -13,8 +13,7 @@ func MergeRetryTables(logTime ids.Timestamp, parents ...*RetryTable) *RetryTable
 	merged, isCopied := &RetryTable{logTime: logTime}, map[*generation]bool{}
 	for _, parent := range parents {
 		for _, g := range parent.generations {
-			// Log time has passed the deadlines of such a generation, and siblings share those from before their split.
-			if g.deadline < logTime || isCopied[g] {
+			if isCopied[g] { // Siblings share the generations from before their split.
 				continue
 			}
 			isCopied[g] = true
@@ -26,11 +25,15 @@ func MergeRetryTables(logTime ids.Timestamp, parents ...*RetryTable) *RetryTable
 	return merged
 }
 
+// addSession omits what has expired. The merged table is one generation, which each later merge would otherwise renew whole.
 func (t *RetryTable) addSession(client clientID, s *session) {
+	if s.deadline < t.logTime {
+		return
+	}
 	t.add(client, s.watermark, storedResult{deadline: s.deadline})
 	target, _ := t.findSession(client)
 	for index, header := range s.results {
-		if header.sequence >= target.watermark {
+		if header.sequence >= target.watermark && header.value.deadline >= t.logTime {
 			t.add(client, s.watermark, s.getResult(index))
 		}
 	}

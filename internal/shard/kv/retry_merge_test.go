@@ -45,3 +45,15 @@ func TestMergedTableAnswersEveryWriteOfEitherParent(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedMergesKeepNoExpiredResults(t *testing.T) {
+	const lifetime = 10
+	table := &RetryTable{}
+	for logTime := range ids.Timestamp(1000) {
+		right := &RetryTable{}
+		right.add(clientID{high: 1, low: uint64(logTime)}, 0, storedResult{sequence: 1, deadline: logTime + lifetime})
+		right.add(clientID{high: 2}, 0, storedResult{sequence: uint64(logTime + 1), deadline: logTime + lifetime})
+		table = MergeRetryTables(logTime, table, right)
+	}
+	require.Equal(t, (lifetime+2)*sessionBytes+2*(lifetime+1)*storedResultBytes, table.GetSize())
+}
