@@ -31,14 +31,20 @@ type Operation struct {
 
 // PrefetchAccesses starts to load what EndOperation will read.
 func (o *Operation) PrefetchAccesses() {
-	prefetch.Object(&o.block.condition)
+	if o.block != nil { // Other generators' operations have only a Request.
+		prefetch.Object(&o.block.condition)
+	}
 	for index, access := range o.accesses {
 		o.generator.getRegisters(o.getAccessTable(index)).PrefetchAccess(access)
 	}
 }
 
 // PrefetchFirstKey starts to load the key that most conflicts name.
-func (o *Operation) PrefetchFirstKey() { prefetch.Bytes(o.block.condition.Key) }
+func (o *Operation) PrefetchFirstKey() {
+	if o.block != nil {
+		prefetch.Bytes(o.block.condition.Key)
+	}
+}
 
 // operationStorage holds the parts of a request. It is reused, so that the
 // driver's garbage collector does not limit what it can measure.
