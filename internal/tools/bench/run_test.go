@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"encoding/xml"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,10 +133,16 @@ type stallingStore struct {
 	*memoryStore
 	start, end time.Time
 	matches    func(key []byte) bool
+
+	mutex    sync.Mutex
+	delaysMs []float64
 }
 
 func (s *stallingStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
 	if now := time.Now(); now.After(s.start) && now.Before(s.end) && s.matches(request.FirstKey()) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.delaysMs = append(s.delaysMs, 1000*s.end.Sub(now).Seconds())
 		time.AfterFunc(s.end.Sub(now), func() { s.memoryStore.Submit(request, timeout, done) })
 		return
 	}
@@ -154,7 +161,7 @@ func TestStallIsChargedToEveryDelayedRequest(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := &stallingStore{
-				newMemoryStore(defects{}), start.Add(3 * time.Second), start.Add(4 * time.Second), test.matches,
+				memoryStore: newMemoryStore(defects{}), start: start.Add(3 * time.Second), end: start.Add(4 * time.Second), matches: test.matches,
 			}
 			target := store.getTarget()
 			target.ConnectLoad = func(context.Context, int) (Connection, error) { return store, nil }
@@ -164,7 +171,13 @@ func TestStallIsChargedToEveryDelayedRequest(t *testing.T) {
 			require.Empty(t, result.Violations)
 			require.InDelta(t, 1000, result.MaxWritePauseMs, 30)
 			require.InDelta(t, 1000, result.WorstSecondP99Ms, 80)
-			require.Greater(t, result.P99Ms, 600.0)
+			// The slowest 1% of a surge of 8 s arrive in the first 80 ms of a stall of all requests.
+			expectedP99Ms := 920.0
+			if len(store.delaysMs) < test.maxInFlight/2 { // No request has waited in the driver.
+				surgeCount := 8 * (result.AppliedPerSecond + result.ConflictsPerSecond + result.ReadsPerSecond)
+				expectedP99Ms = store.delaysMs[int(surgeCount/100)]
+			}
+			require.InDelta(t, expectedP99Ms, result.P99Ms, 25)
 			require.InDelta(t, 3.1, *result.TimeToReliefSeconds, 0.2)
 		})
 	}
