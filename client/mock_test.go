@@ -228,7 +228,9 @@ func (m *mockCluster) connect(config Config) *testClient {
 	if config.AttemptTimeout == 0 {
 		config.AttemptTimeout = 2 * testTimeout
 	}
-	c, err := newTestClient(m.t.Context(), config)
+	ctx, cancel := context.WithTimeout(m.t.Context(), testTimeout) // A short config.Timeout is meant for requests.
+	defer cancel()
+	c, err := newTestClient(ctx, config)
 	require.NoError(m.t, err)
 	m.t.Cleanup(c.Close)
 	return c
