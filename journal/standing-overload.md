@@ -70,8 +70,31 @@ Reads have their own flows and are all served, so writes get less than their sha
 
 On the fleet with busy shards, for 10 to 16 s: 114% of the closed loop with an operator's split, which took 0.53 s; 128% from naive clients; and 123% from clients of 7502f6a.
 
+## Where the time of an unknown write went
+
+Slow syncs were a **wrong guess**: on seven nodes, 4,859 writes ended as unknown on the disk, and 5,297 on tmpfs. A trace of every hop showed bursts of 100 to 300 ms instead, with two causes.
+
+**A gateway reads late.** With few gateways, a collection or a slow core leaves requests in the sockets for up to 300 ms. Their refusals come too late, and those that are served have no time left. An overloaded gateway now refuses, undecoded, a write that took a fifth of its timeout to arrive. The client also reads its socket before a call times out. That was 0.3% of the cases in one trace, and has no test.
+
+**Fractions compound.** The gateway allowed half of the timeout, the link three quarters of the rest, and the leader half of what was then left. A forward already states its wait, so the leader now keeps half of the timeout as the gateway saw it, up to 200 ms. It does so only behind a backlog, because a long link alone must not cause refusals.
+
+| Unknown writes with 200 ms, in each run | No margin | Half | Five eighths, and a target latency of a quarter |
+|---|---|---|---|
+| 9 nodes, tmpfs, 140,000 or 170,000/s for 12 s | 1,432; 24 | 2; 1 | 0; 1 |
+| 18 nodes, one disk, 111,000/s for 30 s | 47 | 136; 208 | 9 |
+| 18 nodes, tmpfs, a closed loop of 6,000 for 25 s; a prototype that counted each wait twice | 2,102 | 42; 0 on the disk | 2 |
+
+The first column includes the refusal of stale writes, which was not measured alone. On the fleet, the bursts are too rare for these runs to show that half gains anything. The last column was never worse, and served 69,000 requests/s there, against 69,000 and 76,000; it is the next thing to measure for longer. Without garbage collection, the closed loop still had 377, so collections are not the only cause. The host withheld 1 to 105 core-seconds in a run, and the speed of one run varied by up to a half from second to second.
+
+**The limit.** In the remaining bursts, the leader's core took 96 to 104 ms to commit, or a gateway as long to read. A logged write cannot be withdrawn, so any stall that exceeds the margin leaves it unknown, and the margin cannot exceed the timeout. Only a shorter tail on a saturated core, or a longer timeout, removes the rest.
+
+## Restored limits
+
+- Refusals end within 50 ms of an overload again, not 270. A queue in an overload keeps only what it has lately sent in 150 ms, so no surplus is left to refuse. The rule of the leader's long queue is deleted.
+- A backlog is an overload after the whole timeout again, not nine tenths. That also restores the test of a transaction without a timeout.
+
 ## What remains
 
-- With 200 ms on a disk whose syncs take half of that, admitted writes outlast their timeout. That is inferred from the latencies and the simulation, not traced. On tmpfs, none did in 8 s.
-- The one unknown write with 10 s was not traced. TLS, and three runs of each timeout, were not run.
+- The current code was not run for five minutes, three times, or with TLS. One run with 10 s had a p50 of 30 ms, against 16, from 3 s after the overload; that was not traced.
+- A write that waits in a running fetch is refused only when that ends, which the simulation showed to be up to 30 ms too late.
 - Unary calls beyond about seven times a node's capacity cost it more to refuse than it has.
