@@ -74,7 +74,7 @@ On the fleet with busy shards, for 10 to 16 s: 114% of the closed loop with an o
 
 Slow syncs were a **wrong guess**: on seven nodes, 4,859 writes ended as unknown on the disk, and 5,297 on tmpfs. A trace of every hop showed bursts of 100 to 300 ms instead, with two causes.
 
-**A gateway reads late.** With few gateways, a collection or a slow core leaves requests in the sockets for up to 300 ms. Their refusals come too late, and those that are served have no time left. An overloaded gateway now refuses, undecoded, a write that took a fifth of its timeout to arrive. The client also reads its socket before a call times out. That was 0.3% of the cases in one trace, and has no test.
+**A gateway reads late.** With few gateways, a collection or a slow core leaves requests in the sockets for up to 300 ms. Their refusals come too late, and those that are served have no time left. An overloaded gateway now refuses, undecoded, a write that took a fifth of its timeout to arrive. The client also reads its socket before a call times out. That was only a few cases in each trace, and has no test.
 
 **Fractions compound.** The gateway allowed half of the timeout, the link three quarters of the rest, and the leader half of what was then left. A forward already states its wait, so the leader now keeps half of the timeout as the gateway saw it, up to 200 ms. It does so only behind a backlog, because a long link alone must not cause refusals.
 
