@@ -24,3 +24,12 @@ At 454948e7, without TLS: 24 nodes of four cores, 16 drivers of three, a round t
 1. **Rounds gained nothing here.** Every request takes a gateway's hop, because the 5,000 light clients carry the background load too; the earlier run's background came from 16 busy clients. A node leads 10,700 writes/s.
 2. **The collapse is gone.** The shard split into six 0.9 s after the surge, and its children had moved 16 s later.
 3. **The node's loss failed nothing; the zone's did.** With every node saturated, placement ran dozens of moves and transfers at once, some to dead nodes, and 236 actions in all. Other shards' p99 was about 6 s for 6 s.
+
+## The second run
+
+The question: do the processor limit and the leaders' batches of forwards lower the cost on real machines, without harm to the surge? The same set-up, on a branch that became ac78171d, at a round trip of 3 ms. The hosts took 0.1 to 1.9 cores from the sampled nodes.
+
+- A write cost 105 us and 4.1 packets before the surge.
+- **The sale failed 75,186 requests, and 6 ended as unknown**, 10 to 16 s after the surge, in two children whose moves took 10.6 and 17.3 s. Two of the sale's three nodes had 1.2 to 2.2 of their four cores stolen. One run cannot tell that cause from a regression. Other shards failed 3,355.
+- The packet count is the host's, and includes the TCP of its tunnel. One machine sent 412,000 segments while its node sent at most 226,000 messages and responses. 7502f6a's 3.7 is inflated in the same way.
+- Two variants were to follow on the same machines. Both are void, because their roles started while the previous run's nodes were still up.
