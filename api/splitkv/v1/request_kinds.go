@@ -31,6 +31,8 @@ type RequestKind struct {
 	copyOperation func(to, from *Request)
 	validate      func(*Request) error
 	getFirstKey   func(*Request) []byte
+	// checkKeyAccess is nil if only a caller with every key may send the operation.
+	checkKeyAccess func(*Request, keys.RangeSet) error
 	// The remaining functions are optional, and default to zero results.
 	getWriteIDField func(*Request) **WriteID
 	countElements   func(*Request) ElementCounts
@@ -63,6 +65,7 @@ var (
 		copyOperation:   func(to, from *Request) { to.Txn = from.Txn },
 		validate:        func(r *Request) error { return r.Txn.validate(false) },
 		getFirstKey:     func(r *Request) []byte { return r.Txn.GetFirstKey() },
+		checkKeyAccess:  func(r *Request, allowed keys.RangeSet) error { return r.Txn.checkKeyAccess(allowed) },
 		getWriteIDField: func(r *Request) **WriteID { return &r.Txn.WriteId },
 		countElements:   func(r *Request) ElementCounts { return r.Txn.countElements() },
 		estimateBytes:   func(r *Request) int { return r.Txn.estimateBytes() },
@@ -74,17 +77,21 @@ var (
 		copyOperation: func(to, from *Request) { to.Get = from.Get },
 		validate:      func(r *Request) error { return r.Get.validate() },
 		getFirstKey:   func(r *Request) []byte { return r.Get.Keys[0] },
+		checkKeyAccess: func(r *Request, allowed keys.RangeSet) error {
+			return checkKeyListAccess(r.Get.Keys, getOwnKey, allowed)
+		},
 		countElements: func(r *Request) ElementCounts { return ElementCounts{Keys: len(r.Get.Keys)} },
 		estimateBytes: func(r *Request) int { return estimateKeyBytes(r.Get.Keys) },
 		summarizeWork: func(r *Request) WorkSummary { return WorkSummary{KeyCount: len(r.Get.Keys)} },
 	}
 	KindScan = &RequestKind{
 		Name: "scan", Field: 4, ReadsRange: true,
-		isSet:         func(r *Request) bool { return r.Scan != nil },
-		copyOperation: func(to, from *Request) { to.Scan = from.Scan },
-		validate:      func(r *Request) error { return r.Scan.validate() },
-		getFirstKey:   func(r *Request) []byte { return r.Scan.Start },
-		estimateBytes: func(r *Request) int { return len(r.Scan.Start) + len(r.Scan.End) + len(r.Scan.Cursor) },
+		isSet:          func(r *Request) bool { return r.Scan != nil },
+		copyOperation:  func(to, from *Request) { to.Scan = from.Scan },
+		validate:       func(r *Request) error { return r.Scan.validate() },
+		getFirstKey:    func(r *Request) []byte { return r.Scan.Start },
+		checkKeyAccess: func(r *Request, allowed keys.RangeSet) error { return r.Scan.checkKeyAccess(allowed) },
+		estimateBytes:  func(r *Request) int { return len(r.Scan.Start) + len(r.Scan.End) + len(r.Scan.Cursor) },
 	}
 	KindLoad = &RequestKind{
 		Name: "load", Field: 5, IsWrite: true, IsBulk: true,
@@ -92,6 +99,7 @@ var (
 		copyOperation:   func(to, from *Request) { to.Load = from.Load },
 		validate:        func(r *Request) error { return r.Load.validate() },
 		getFirstKey:     func(r *Request) []byte { return r.Load.getFirstKey() },
+		checkKeyAccess:  func(r *Request, allowed keys.RangeSet) error { return r.Load.checkKeyAccess(allowed) },
 		getWriteIDField: func(r *Request) **WriteID { return &r.Load.WriteId },
 		countElements:   func(r *Request) ElementCounts { return r.Load.countElements() },
 		estimateBytes:   func(r *Request) int { return r.Load.estimateBytes() },
@@ -103,6 +111,7 @@ var (
 		copyOperation:   func(to, from *Request) { to.DeleteRange = from.DeleteRange },
 		validate:        func(r *Request) error { return r.DeleteRange.validate() },
 		getFirstKey:     func(r *Request) []byte { return r.DeleteRange.Range().Start },
+		checkKeyAccess:  func(r *Request, allowed keys.RangeSet) error { return checkRangeAccess(r.DeleteRange.Range(), allowed) },
 		getWriteIDField: func(r *Request) **WriteID { return &r.DeleteRange.WriteId },
 		estimateBytes:   func(r *Request) int { return 2 * r.DeleteRange.SizeVT() },
 		getWrittenRange: func(r *Request) keys.Range { return r.DeleteRange.Range() },
@@ -126,6 +135,8 @@ var (
 		copyOperation: func(to, from *Request) { to.GetRoutes = from.GetRoutes },
 		validate:      func(r *Request) error { return r.GetRoutes.validate() },
 		getFirstKey:   func(r *Request) []byte { return r.GetRoutes.Start },
+		// Clients page through the routes, which must therefore have no gaps.
+		checkKeyAccess: func(*Request, keys.RangeSet) error { return nil },
 	}
 	KindResolution = &RequestKind{
 		Name: "resolution", Field: 50, IsWrite: true, BypassesAdmission: true,

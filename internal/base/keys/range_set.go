@@ -34,6 +34,11 @@ func (s RangeSet) Contains(key []byte) bool {
 	return position < len(s) && s[position].Contains(key)
 }
 
+// Covers reports whether one of the ranges covers other. Add joins adjacent ranges.
+func (s RangeSet) Covers(other Range) bool {
+	return slices.ContainsFunc(s, func(r Range) bool { return r.Covers(other) })
+}
+
 // Add returns the union of s and added, and leaves s unchanged.
 func (s RangeSet) Add(added Range) (union RangeSet) {
 	for _, r := range s {

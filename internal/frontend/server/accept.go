@@ -123,7 +123,7 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 	if err != nil {
 		return nil, err
 	}
-	caller := &authenticatedConn{Conn: connection, connection: accepted, identity: identity}
+	caller := &authenticatedConn{Conn: connection, connection: accepted, identity: identity, allowedKeys: identity.ListAllowedKeys()}
 	if protocol == rpc.ProtocolGRPC {
 		caller.backlog.watchSocket(accepted.socket.(*eventloop.Socket))
 		caller.drainBeforeExpiry(s.options.Credentials, watched)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
 
@@ -54,6 +55,8 @@ type authenticatedConn struct {
 	net.Conn
 	*connection
 	identity security.Identity
+	// allowedKeys is nil unless identity has prefixes.
+	allowedKeys keys.RangeSet
 	// The bytes since Read and Write last recorded progress. gRPC has one reader and one writer.
 	unreportedReadBytes, unreportedWrittenBytes int
 	backlog                                     socketBacklog

@@ -129,6 +129,9 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request, partial *p
 	if err != nil {
 		return nil, err
 	}
+	if err := k.server.authorizeKeys(getCaller(ctx), request); err != nil {
+		return nil, err
+	}
 	start := time.Now()
 	k.server.grpcReads.callCount.Add(1)
 	response := executeUnary(ctx, node, request, partial)

@@ -28,11 +28,11 @@ type batchConn interface {
 
 // stream holds the rules of a batchConn, whether goroutines or an event loop drive it.
 type stream struct {
-	server   *Server
-	node     Node
-	conn     batchConn
-	identity security.Identity
-	window   *window
+	server *Server
+	node   Node
+	conn   batchConn
+	caller *authenticatedConn
+	window *window
 	// requests belongs to the reader.
 	requests batchDecoder
 	// reservedBytes are charged for the part that the reader is decoding.
@@ -47,7 +47,7 @@ func (s *Server) newStream(conn batchConn, caller *authenticatedConn, wakeWriter
 		return nil, err
 	}
 	created := &stream{
-		server: s, node: node, conn: conn, identity: caller.identity,
+		server: s, node: node, conn: conn, caller: caller,
 		window: newWindow(caller.connection, &s.counters.requestDurations, wakeWriter),
 	}
 	created.requests.storms, created.requests.screenRequest = &created.window.storms, created.screenRequest
@@ -109,13 +109,16 @@ func (s *stream) admitRequests(execute executeFunc) error {
 	}
 	if s.server.draining.Err() != nil {
 		rejectRequests(&requests, admitted, func(bool) *pb.Failure { return nodeStopping })
-	} else if s.identity.Role < security.RoleReadWrite {
+	} else if s.caller.identity.Role < security.RoleReadWrite {
 		rejectRequests(&requests, admitted, func(isWrite bool) *pb.Failure {
 			if !isWrite {
 				return nil
 			}
 			return s.denyWrite()
 		})
+	}
+	if s.caller.allowedKeys != nil {
+		s.rejectForbiddenKeys(&requests, admitted)
 	}
 	if requests.Len() > 0 {
 		execute(requests, admitted)
@@ -142,7 +145,7 @@ func rejectRequests(requests *kv.RequestBatch, responder Responder, getFailure f
 func (s *stream) screenRequest(request rpc.RequestSummary) *pb.Failure {
 	// Below this, which is more than any valid read or transaction takes, the window's back-pressure suffices.
 	const minReservedBytes = 2 << 20
-	if request.IsWrite && s.identity.Role < security.RoleReadWrite {
+	if request.IsWrite && s.caller.identity.Role < security.RoleReadWrite {
 		return s.denyWrite()
 	}
 	if err := request.Validate(); err != nil {
@@ -168,7 +171,7 @@ func (s *stream) releaseReservation() {
 
 func (s *stream) denyWrite() *pb.Failure {
 	s.server.counters.deniedCalls.Add(1)
-	return &pb.Failure{Reason: pb.Failure_REASON_PERMISSION_DENIED, Message: s.identity.Authorize("a write", security.RoleReadWrite).Error()}
+	return &pb.Failure{Reason: pb.Failure_REASON_PERMISSION_DENIED, Message: s.caller.identity.Authorize("a write", security.RoleReadWrite).Error()}
 }
 
 func newRejection(id uint64, reason pb.Failure_Reason, message string) *pb.Response {

@@ -20,7 +20,7 @@ func (w *watchService) Watch(request *pb.WatchRequest, stream pb.Watch_WatchServ
 	if err := w.server.CheckReady(); err != nil {
 		return err
 	}
-	watcher, err := w.server.options.OpenWatch(request)
+	watcher, err := w.server.openWatch(getCaller(stream.Context()), request)
 	if err != nil {
 		return err
 	}

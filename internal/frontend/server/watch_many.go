@@ -121,7 +121,7 @@ func newErrorUpdate(id uint64, err error) *pb.WatchUpdate {
 }
 
 func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error {
-	watcher, err := m.server.options.OpenWatch(request)
+	watcher, err := m.server.openWatch(m.conn.caller, request)
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,9 @@ func CreateClientCert(options IssueOptions, identity Identity) (Files, error) {
 	if identity.Role == RoleNone || identity.Role == RoleNode {
 		return Files{}, fmt.Errorf("a client's role must be read-only, read-write or admin, not %s", identity.Role)
 	}
+	if err := identity.validatePrefixes(); err != nil {
+		return Files{}, err
+	}
 	template := newLeafTemplate(identity)
 	if identity.ClusterID != "" {
 		if err := ids.ValidateClusterID(identity.ClusterID); err != nil {
@@ -137,7 +140,7 @@ func CreateClientCert(options IssueOptions, identity Identity) (Files, error) {
 
 func newLeafTemplate(identity Identity) *x509.Certificate {
 	return &x509.Certificate{
-		Subject:               pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{identity.Role.String()}},
+		Subject:               pkix.Name{CommonName: identity.Name, OrganizationalUnit: append(identity.listPrefixUnits(), identity.Role.String())},
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,

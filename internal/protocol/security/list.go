@@ -17,7 +17,9 @@ type CertificateInfo struct {
 	File string `json:"file"`
 	Name string `json:"name"`
 	// Role is a Role's name, or "ca" for an authority.
-	Role      string    `json:"role"`
+	Role string `json:"role"`
+	// Prefixes are percent-encoded, as in the certificate.
+	Prefixes  []string  `json:"prefixes,omitempty"`
 	Hosts     []string  `json:"hosts,omitempty"`
 	ClusterID string    `json:"cluster_id,omitempty"`
 	ExpiresAt time.Time `json:"expires_at"`
@@ -68,6 +70,9 @@ func describeCertificate(file string, certificate *x509.Certificate) Certificate
 	info := CertificateInfo{
 		File: file, Name: identity.Name, Role: identity.Role.String(), Hosts: slices.Clone(certificate.DNSNames),
 		ClusterID: identity.ClusterID, ExpiresAt: certificate.NotAfter, SerialNumber: certificate.SerialNumber.Text(16),
+	}
+	for _, prefix := range identity.Prefixes {
+		info.Prefixes = append(info.Prefixes, escapePrefix(prefix))
 	}
 	if certificate.IsCA {
 		info.Role = "ca"

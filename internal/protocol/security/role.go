@@ -52,6 +52,8 @@ type Identity struct {
 	Role Role
 	// ClusterID, if set, is the only cluster that may serve the caller.
 	ClusterID string
+	// Prefixes, if there are any, confine the caller to the keys that start with one.
+	Prefixes []string
 }
 
 // A certificate names its cluster in the subject alternative name splitkv://cluster/ID.
@@ -80,11 +82,23 @@ func decodeClusterID(uris []*url.URL) string {
 var InsecureIdentity = Identity{Name: "anonymous", Role: RoleNode}
 
 // GetIdentity reads the identity from a verified certificate. Unless the
-// certificate names exactly one known role, the identity has RoleNone.
+// certificate names exactly one known role, and otherwise only prefixes that the role may have, the identity has RoleNone.
 func GetIdentity(certificate *x509.Certificate) Identity {
 	identity := Identity{Name: certificate.Subject.CommonName, ClusterID: decodeClusterID(certificate.URIs)}
-	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
-		identity.Role, _ = ParseRole(units[0])
+	var otherUnits []string
+	for _, unit := range certificate.Subject.OrganizationalUnit {
+		if prefix, isPrefix := decodePrefixUnit(unit); isPrefix {
+			identity.Prefixes = append(identity.Prefixes, prefix)
+		} else {
+			otherUnits = append(otherUnits, unit)
+		}
+	}
+	slices.Sort(identity.Prefixes)
+	if len(otherUnits) == 1 {
+		identity.Role, _ = ParseRole(otherUnits[0])
+	}
+	if identity.validatePrefixes() != nil {
+		identity.Role = RoleNone
 	}
 	return identity
 }

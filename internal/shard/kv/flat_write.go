@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // RequestHeader has the fields of a pb.Request that every operation uses.
@@ -55,6 +56,21 @@ func (w *PreparedWrite) Detach() *PreparedWrite {
 
 // GetFirstKey is pb.Request.FirstKey.
 func (w *PreparedWrite) GetFirstKey() []byte { return w.mutations[0].key }
+
+// IsWithin reports whether pb.Request.CheckKeyAccess would return nil.
+func (w *PreparedWrite) IsWithin(allowed keys.RangeSet) bool {
+	for index := range w.conditions {
+		if !allowed.Contains(w.conditions[index].key) {
+			return false
+		}
+	}
+	for index := range w.mutations {
+		if !allowed.Contains(w.mutations[index].key) {
+			return false
+		}
+	}
+	return true
+}
 
 // CountElements is pb.Request.CountElements.
 func (w *PreparedWrite) CountElements() pb.ElementCounts {

@@ -21,6 +21,8 @@ var pastExpiry = time.UnixMicro(1)
 // It is safe for concurrent use.
 type expiryChecker struct {
 	store Store
+	// probeScope precedes the keys of probes, for a certificate with prefixes.
+	probeScope string
 
 	mutex sync.Mutex
 	// passedMicros is the latest time that a shard's log is known to have reached.
@@ -76,7 +78,7 @@ func (c *expiryChecker) listDeleted(ctx context.Context, records []client.Record
 
 // probeExpiry writes an unused key with the given expiry, and reports whether its shard finds it absent.
 func (c *expiryChecker) probeExpiry(ctx context.Context, expiry time.Time) (hasPassed bool, err error) {
-	key := expiryProbePrefix + rand.Text()
+	key := c.probeScope + expiryProbePrefix + rand.Text()
 	if err := loadRecords(ctx, c.store, []client.Record{{Key: key, ExpiresAt: expiry}}); err != nil {
 		return false, err
 	}

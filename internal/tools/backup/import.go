@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
@@ -29,6 +30,8 @@ type ImportOptions struct {
 	Overwrite bool
 	// Restart abandons an unfinished import of the same input, unless the checkpoint names one.
 	Restart bool
+	// AllowedKeys is nil unless the store's certificate has prefixes.
+	AllowedKeys keys.RangeSet
 	// Notify, if set, receives a message if the run continues another, and for each key of Omissions.MissingCount.
 	Notify func(message string)
 }
@@ -73,6 +76,9 @@ func Import(ctx context.Context, store LineStore, source io.Reader, options Impo
 	if err := checkpoint.checkInput(input.Digest); err != nil {
 		return Omissions{}, err
 	}
+	if err := checkAllowedKeys(input, options.AllowedKeys); err != nil {
+		return Omissions{}, err
+	}
 	progress.startPhase("imported", input.ByteCount)
 	run := newImportRun(store, input, options, progress)
 	if input.RecordCount > 0 {
@@ -87,6 +93,29 @@ func Import(ctx context.Context, store LineStore, source io.Reader, options Impo
 		return omissions, nil
 	}
 	return omissions, checkpoint.removeFile()
+}
+
+// checkAllowedKeys refuses beforehand an input that the nodes would accept only in part.
+func checkAllowedKeys(input *recordsort.Input, allowed keys.RangeSet) error {
+	if allowed == nil {
+		return nil
+	}
+	for _, forbidden := range allowed.ListGaps(keys.Range{}) {
+		cursor, err := input.NewCursor(forbidden)
+		if err != nil {
+			return err
+		}
+		if !cursor.HasNext() {
+			continue
+		}
+		records, err := cursor.ReadBatch(1)
+		if err != nil {
+			return err
+		}
+		return &client.RejectedError{Reason: client.ReasonPermissionDenied, Message: fmt.Sprintf(
+			"key %.100q is outside the certificate's prefixes (nothing was imported)", records[0].Key)}
+	}
+	return nil
 }
 
 func (r *importRun) finishImport(ctx context.Context, checkpoint *checkpointFile) error {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
 
@@ -27,7 +28,7 @@ type importPlan struct {
 	rangeSlots *semaphore.Weighted
 }
 
-func newImportPlan(ctx context.Context, store Store, input *recordsort.Input) (*importPlan, error) {
+func newImportPlan(ctx context.Context, store Store, input *recordsort.Input, allowed keys.RangeSet) (*importPlan, error) {
 	routes, err := listAllRoutes(ctx, store)
 	if err != nil {
 		return nil, err
@@ -35,6 +36,8 @@ func newImportPlan(ctx context.Context, store Store, input *recordsort.Input) (*
 	rangeCount := int64(min(countParallelLoads(routes), maxParallelRangeCount))
 	quantiles := input.ListQuantiles(int(min(1+input.ByteCount/minRangeBytes, rangeCount)))
 	plan := &importPlan{boundaries: slices.Concat(quantiles, listShardStarts(routes)), rangeSlots: semaphore.NewWeighted(rangeCount)}
+	// A boundary becomes the start of a mark, which needs access to that key.
+	plan.boundaries = slices.DeleteFunc(plan.boundaries, func(key []byte) bool { return allowed != nil && !allowed.Contains(key) })
 	slices.SortFunc(plan.boundaries, bytes.Compare)
 	plan.boundaries = slices.CompactFunc(plan.boundaries, bytes.Equal)
 	return plan, nil

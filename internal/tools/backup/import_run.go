@@ -44,8 +44,12 @@ type importRun struct {
 }
 
 func newImportRun(store Store, input *recordsort.Input, options ImportOptions, progress *Progress) *importRun {
+	var probeScope string
+	if options.AllowedKeys != nil {
+		probeScope = string(options.AllowedKeys[0].Start)
+	}
 	return &importRun{
-		store: store, input: input, options: options, progress: progress, expiry: expiryChecker{store: store},
+		store: store, input: input, options: options, progress: progress, expiry: expiryChecker{store: store, probeScope: probeScope},
 		offset: drawEpochOffset(minImportOffset), leaders: leaderSlots{store: store, slotCount: importRequestsPerLeader},
 		recovery: recoveryCheck{
 			store: store, remedy: "delete the import's checkpoint file, if it has one, and repeat it with --restart, which writes all its keys again",
@@ -68,7 +72,7 @@ func (r *importRun) loadInput(ctx context.Context) (err error) {
 	if err := r.startEpoch(ctx); err != nil {
 		return err
 	}
-	if r.plan, err = newImportPlan(ctx, r.store, r.input); err != nil {
+	if r.plan, err = newImportPlan(ctx, r.store, r.input, r.options.AllowedKeys); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -102,7 +102,11 @@ func (s skippingStore) ScanSnapshotPage(ctx context.Context, start, end, cursor 
 }
 
 // startEpoch raises the versions of every shard, except those that neither serve nor own a key of the input.
+// A certificate with prefixes reaches only their shards.
 func (r *importRun) startEpoch(ctx context.Context) error {
+	if allowed := r.options.AllowedKeys; allowed != nil {
+		return raiseVersionsWithin(ctx, r.store, allowed, uint64(r.offset))
+	}
 	promptContext, cancel := context.WithTimeout(ctx, promptEpochTimeout)
 	defer cancel()
 	if err := raiseVersions(promptContext, r.store, uint64(r.offset)); err == nil || promptContext.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
@@ -124,17 +128,18 @@ func (r *importRun) startEpoch(ctx context.Context) error {
 		return raiseVersions(ctx, r.store, uint64(r.offset))
 	}
 	r.options.Notify(fmt.Sprintf("keys %v are not served, so they start no new epoch of versions", unserved))
-	return raiseVersionsOutside(ctx, r.store, unserved, uint64(r.offset))
+	return raiseVersionsWithin(ctx, r.store, keys.RangeSet(unserved).ListGaps(keys.Range{}), uint64(r.offset))
 }
 
-// raiseVersionsOutside lists the shards again until none is new, because one may split meanwhile.
-func raiseVersionsOutside(ctx context.Context, store Store, excluded []keys.Range, version uint64) error {
+// raiseVersionsWithin lists the shards again until none is new, because one may split meanwhile.
+func raiseVersionsWithin(ctx context.Context, store Store, included keys.RangeSet, version uint64) error {
 	isRaised := map[string]bool{}
 	for {
 		ranges, err := listShardRanges(ctx, store, keys.Range{})
 		var probes []client.Record
-		for _, part := range ranges {
-			if key := getFirstKey(part); !isRaised[key] && !slices.ContainsFunc(excluded, part.Overlaps) {
+		for _, shardRange := range ranges {
+			if parts := included.Intersect(shardRange); len(parts) > 0 && !isRaised[getFirstKey(parts[0])] {
+				key := getFirstKey(parts[0])
 				probes, isRaised[key] = append(probes, client.Record{Key: key, Version: version}), true
 			}
 		}

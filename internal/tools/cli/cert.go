@@ -21,7 +21,8 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 		Short: "Create, list and revoke TLS certificates",
 		Example: `  splitkv cert create-ca
   splitkv cert create-node db1.example.com 10.0.0.1
-  splitkv cert create-client alice --role admin --cluster-id r4pn23254t2f65un`,
+  splitkv cert create-client alice --role admin --cluster-id r4pn23254t2f65un
+  splitkv cert create-client reports --role read-only --prefix order/ --prefix seat/`,
 	}
 	command.PersistentFlags().StringVar(&issue.Directory, "certs-dir", "certs", "directory of the certificates and keys")
 
@@ -59,6 +60,7 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 		cobra.MinimumNArgs(1), security.DefaultCertLifetime,
 		func(hosts []string) (security.Files, error) { return security.CreateNodeCert(issue, hosts) })
 	var roleName, clusterID string
+	var prefixes []string
 	createClient := newCreateCommand("create-client NAME", "Create a client's certificate",
 		cobra.ExactArgs(1), security.DefaultCertLifetime,
 		func(arguments []string) (security.Files, error) {
@@ -66,10 +68,11 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return security.Files{}, err
 			}
-			return security.CreateClientCert(issue, security.Identity{Name: arguments[0], Role: role, ClusterID: clusterID})
+			return security.CreateClientCert(issue, security.Identity{Name: arguments[0], Role: role, ClusterID: clusterID, Prefixes: prefixes})
 		})
 	createClient.Flags().StringVar(&roleName, "role", security.RoleReadWrite.String(), "read-only, read-write or admin")
 	createClient.Flags().StringVar(&clusterID, "cluster-id", "", "the only cluster that accepts the certificate")
+	createClient.Flags().StringArrayVar(&prefixes, "prefix", nil, "allow only keys that start with this; may be repeated")
 	createClient.PostRun = func(command *cobra.Command, _ []string) {
 		if clusterID == "" {
 			command.PrintErrln("Note: without --cluster-id, every cluster of this CA accepts the certificate. Only 'cluster init' needs that.")
@@ -122,10 +125,11 @@ func listCertificates(command *cobra.Command, options *globalOptions, directory 
 		return withExitCode(exitUsage, err)
 	}
 	return options.printResult(command, map[string]any{"certificates": infos}, func(output io.Writer) {
-		printRow(output, "FILE", "ROLE", "NAME", "HOSTS", "EXPIRES", "CLUSTER", "STATUS")
+		printRow(output, "FILE", "ROLE", "NAME", "HOSTS", "EXPIRES", "CLUSTER", "STATUS", "PREFIXES")
 		for _, info := range infos {
 			printRow(output, info.File, info.Role, quoteKey([]byte(info.Name)), cmp.Or(strings.Join(info.Hosts, ","), "-"),
-				info.ExpiresAt.Format(time.DateOnly), cmp.Or(info.ClusterID, "-"), cmp.Or(info.Problem, "valid"))
+				info.ExpiresAt.Format(time.DateOnly), cmp.Or(info.ClusterID, "-"),
+				cmp.Or(info.Problem, "valid"), cmp.Or(strings.Join(info.Prefixes, ","), "-"))
 		}
 	})
 }

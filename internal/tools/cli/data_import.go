@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/security"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/internal/tools/recordsort"
 )
@@ -62,6 +63,11 @@ key twice.`,
 		if info, err := os.Stat(settings.SpoolDirectory); settings.SpoolDirectory != "" && (err != nil || !info.IsDir()) {
 			return newUsageError("--spool-dir %s is not a directory", settings.SpoolDirectory)
 		}
+		tlsConfig, err := options.loadTLS()
+		if err != nil {
+			return err
+		}
+		settings.AllowedKeys = security.GetClientIdentity(tlsConfig).ListAllowedKeys()
 		input, err := openInput(command, path)
 		if err != nil {
 			return err

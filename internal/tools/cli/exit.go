@@ -22,7 +22,7 @@ const (
 	exitUnknownOutcome   = 7   // the write or command may or may not have been applied
 	exitSplitAborted     = 8   // the split ended without children; the parent still serves
 	exitViolation        = 9   // a verification or a benchmark's checker found wrong data
-	exitPermissionDenied = 10  // the certificate's role does not allow the command
+	exitPermissionDenied = 10  // the certificate's role or prefixes do not allow the command
 	exitInterrupted      = 130 // stopped by SIGINT or SIGTERM before it finished
 )
 

@@ -31,8 +31,8 @@ func NewAuthority(t testing.TB) *Authority {
 }
 
 // NewClientTLS issues a certificate with role to a client named "test-<role>".
-func (a *Authority) NewClientTLS(t testing.TB, role security.Role) *tls.Config {
-	identity := security.Identity{Name: "test-" + role.String(), Role: role}
+func (a *Authority) NewClientTLS(t testing.TB, role security.Role, prefixes ...string) *tls.Config {
+	identity := security.Identity{Name: "test-" + role.String(), Role: role, Prefixes: prefixes}
 	files, err := security.CreateClientCert(security.IssueOptions{Directory: a.Directory, Overwrite: true}, identity)
 	require.NoError(t, err)
 	config, err := security.LoadClientTLS(filepath.Join(a.Directory, security.CACertFile), files.CertFile, files.KeyFile)
