@@ -1,7 +1,6 @@
 package heap
 
 import (
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"syscall"
@@ -11,8 +10,7 @@ import (
 )
 
 const (
-	hugeBytesPerCore = 512 << 20
-	maxHugeBytes     = 8 << 30
+	maxHugeBytes = 8 << 30
 	// blockBytes keeps each mapping far below any limit on a single one.
 	blockBytes = 64 << 20
 	// stepBytes bounds how long one call holds the address space's lock.
@@ -35,7 +33,7 @@ func adviseHugePages() (pages hugePages) {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system)                                    // Fails only for a bad address.
 	memoryBytes := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // Totalram is a uint32 on 32-bit systems
-	size := min(uint64(runtime.GOMAXPROCS(0))*hugeBytesPerCore, maxHugeBytes, memoryBytes/4)
+	size := min(maxHugeBytes, memoryBytes/4)
 	// The runtime does not count the pages that are populated ahead, so they must be within its limit.
 	size = min(size, uint64(debug.SetMemoryLimit(-1))/4*3)
 	defer debug.FreeOSMemory()
