@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/leadership"
@@ -115,20 +116,20 @@ func (l *leader) recordCutoverPause() {
 	})
 }
 
-func (l *leader) admit(calls []Call, summaries []callSummary) {
+func (l *leader) admit(calls []submittedCall) {
 	l.now = l.shared.Runtime.Elapsed()
 	diskFailure, canDelete := l.checkDiskSpace()
 	l.updateAdmission()
-	for index, call := range calls {
-		prefetchCall(calls, index)
-		summary := &summaries[index]
-		l.load.countArrival(call, int(summary.cost))
+	prefetch.Slice(calls)
+	for index := range calls {
+		call := &calls[index]
+		l.load.countArrival(call, int(call.cost))
 		switch {
-		case !summary.isWrite:
-			l.reads.admit(call)
-		case diskFailure != nil && (!summary.onlyDeletes || !canDelete):
+		case call.write == nil:
+			l.reads.admit(call.Call)
+		case diskFailure != nil && (!call.onlyDeletes || !canDelete):
 			l.reject(diskFailure, call)
-		case !l.clockGate.holdWrite(call, summary):
+		case !l.clockGate.holdWrite(call):
 			l.writes.admit(call)
 		}
 	}

@@ -169,9 +169,8 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 
 // Submit takes ownership of calls.
 func (r *Replica) Submit(calls []Call) {
-	summaries := summarizeCalls(calls)
-	prepareWrites(calls)
-	r.postToLeader(func(l *leader) { l.admit(calls, summaries) }, func() { reroute(calls) })
+	submitted := newSubmittedCalls(calls)
+	r.postToLeader(func(l *leader) { l.admit(submitted) }, func() { reroute(calls) })
 }
 
 // Receive handles a message from another replica of the shard.

@@ -105,7 +105,6 @@ func (w *writePipeline) startFetches() {
 		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
-				prefetchCall(calls, index)
 				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call), RangeExpiries: rangeExpiries[index]}
 				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
@@ -242,13 +241,6 @@ func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counter
 	}
 	counters.AppliedWrites.Add(appliedCount)
 	counters.Conflicts.Add(conflictCount)
-}
-
-// prefetchCall starts to load the call that a loop reaches prefetchDistance steps after index.
-func prefetchCall(calls []Call, index int) {
-	if ahead := index + prefetchDistance; ahead < len(calls) {
-		calls[ahead].Prefetch()
-	}
 }
 
 func respondUnknown(calls []Call, failure *pb.Failure) {

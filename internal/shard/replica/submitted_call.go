@@ -1,0 +1,73 @@
+package replica
+
+import (
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/shard/kv"
+)
+
+// submittedCall is a Call with all that a leader needs of it before the evaluation. The submitter collects that
+// while the request is in its core's cache, where the Raft queue would miss four times.
+type submittedCall struct {
+	Call
+	deadline admission.Deadline
+	// write is nil for a read.
+	write     *kv.PreparedWrite
+	inherited *Confirmation
+	// sentTime and isInDoubt are those of the write's ID.
+	sentTime ids.Timestamp
+	// The clockGate sets the number of the first confirmation that started after the write's arrival, and then its result.
+	checkNumber   int
+	confirmedTime ids.Timestamp
+	size          int32
+	// cost is zero for a scan, whose cost only the leader can estimate.
+	cost                                         int32
+	isInDoubt, setsTTL, readsRecord, onlyDeletes bool
+}
+
+func (c *submittedCall) GetDeadline() admission.Deadline { return c.deadline }
+
+func (c *submittedCall) GetSize() int { return int(c.size) }
+
+func (c *submittedCall) GetWrite() *kv.PreparedWrite { return c.write }
+
+func newSubmittedCalls(calls []Call) []submittedCall {
+	prepareWrites(calls)
+	submitted := make([]submittedCall, len(calls))
+	for index, call := range calls {
+		c := &submitted[index]
+		switch c.Call, c.write = call, call.GetWrite(); {
+		case c.write.IsFlat():
+			c.describeWrite(c.write.SummarizeWork())
+		case c.write != nil:
+			c.describeWrite(call.Request().SummarizeWork())
+		case !call.Request().Kind().ReadsRange:
+			c.cost = int32(signals.GetRequestCost(call.Request(), 0))
+		}
+	}
+	return submitted
+}
+
+func (c *submittedCall) describeWrite(work pb.WorkSummary) {
+	c.deadline, c.size, c.cost = c.Call.GetDeadline(), int32(c.Call.GetSize()), int32(signals.GetWriteCost(work))
+	c.sentTime, c.setsTTL, c.readsRecord, c.onlyDeletes = c.write.GetSentTime(), work.SetsTTL, work.ReadsRecord, work.OnlyDeletes
+	_, _, c.isInDoubt = c.write.GetAttempt()
+	c.inherited = c.GetConfirmation()
+}
+
+func prepareWrites(calls []Call) {
+	var preparer kv.Preparer
+	isUnprepared := func(call Call) bool { return !call.GetWrite().IsFlat() && call.Request().IsWrite() }
+	for _, call := range calls {
+		if isUnprepared(call) {
+			preparer.ReserveWrite(call.Request())
+		}
+	}
+	for _, call := range calls {
+		if isUnprepared(call) {
+			call.SetWrite(preparer.PrepareWrite(call.Request()))
+		}
+	}
+}
