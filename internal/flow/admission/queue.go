@@ -6,14 +6,12 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/slab"
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 // RequestOverheadBytes is the memory of a decoded request beside its keys and values.
 const RequestOverheadBytes = 640
-
-// maxIdleCapacity bounds the array that an empty Queue keeps.
-const maxIdleCapacity = 8192
 
 // Item is a request that waits in a Queue.
 type Item interface {
@@ -26,9 +24,9 @@ type Item interface {
 // before each batch of Push calls, and after its last change to the queue. Only
 // Update touches shared state. A Queue is not safe for concurrent use.
 type Queue[T Item] struct {
-	// entries lie in storage, whose other elements are zero.
-	entries, storage []entry[T]
-	byteCount        int
+	entries   []entry[T]
+	storage   slab.FIFOStorage[entry[T]]
+	byteCount int
 	// No entry expires before nextExpiry.
 	nextExpiry time.Duration
 
@@ -70,23 +68,8 @@ func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 	if q.isFull {
 		return FullFailure
 	}
-	q.reserveEntries(1)
-	q.entries = append(q.entries, q.addEntry(item, deadline, size))
+	q.entries = append(q.storage.Grow(q.entries, 1), q.addEntry(item, deadline, size))
 	return nil
-}
-
-// reserveEntries makes room for count more. A queue that never drains keeps its storage, and moves back to the start of it.
-func (q *Queue[T]) reserveEntries(count int) {
-	total := len(q.entries) + count
-	if total <= cap(q.entries) {
-		return
-	}
-	if 2*total > len(q.storage) || len(q.storage) > max(8*total, maxIdleCapacity) {
-		q.storage = make([]entry[T], 2*total)
-	}
-	previous := q.entries
-	q.entries = append(q.storage[:0], previous...)
-	clear(previous)
 }
 
 // Requeue returns items that Pop gave out, and that were not served, to the head.
@@ -95,8 +78,7 @@ func (q *Queue[T]) Requeue(items []T) {
 	for index, item := range items {
 		entries[index] = q.addEntry(item, item.GetDeadline(), item.GetSize())
 	}
-	q.reserveEntries(len(entries))
-	q.entries = slices.Insert(q.entries, 0, entries...)
+	q.entries = slices.Insert(q.storage.Grow(q.entries, len(entries)), 0, entries...)
 }
 
 // addEntry counts an entry, which the caller must insert.
@@ -122,10 +104,7 @@ func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, siz
 	}
 	clear(q.entries[:count])
 	if q.entries = q.entries[count:]; len(q.entries) == 0 {
-		if len(q.storage) > maxIdleCapacity {
-			q.storage = nil
-		}
-		q.entries = q.storage[:0]
+		q.entries = q.storage.Reset()
 	}
 	return items, size, expired
 }
@@ -164,7 +143,7 @@ func (q *Queue[T]) RemoveAll() []T {
 	for index := range q.entries {
 		items[index] = q.entries[index].item
 	}
-	q.entries, q.storage, q.byteCount = nil, nil, 0
+	q.entries, q.storage, q.byteCount = nil, slab.FIFOStorage[entry[T]]{}, 0
 	q.account.Set(0)
 	return items
 }

@@ -9,13 +9,14 @@ import (
 	"sync"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/slab"
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 // The memory of a session with its map entry, and of a result without its detail.
 const sessionBytes, storedResultBytes = 136, 56
 
-const maxDetailChunkBytes = 1 << 10
+const minBusyResultCount, detailChunkBytes = 64, 1 << 10
 
 // session holds one client's results.
 type session struct {
@@ -27,10 +28,19 @@ type session struct {
 	results   []resultHeader
 	details   []resultDetail
 	byteCount int
-	// detailChunk's spare capacity takes the next small details.
-	detailChunk []byte
+	// buffers is nil until a client that acknowledges results has had minBusyResultCount.
+	buffers *sessionBuffers
 	// maxSharedSequence bounds the client's results in shared generations. It is valid until the session is shared.
 	maxSharedSequence uint64
+}
+
+// sessionBuffers spare the results of a busy client their allocations.
+type sessionBuffers struct {
+	results slab.FIFOStorage[resultHeader]
+	details slab.FIFOStorage[resultDetail]
+	// detailChunk's spare capacity takes the next small details. Results leave roughly in the
+	// order in which they came, so a chunk is retained little longer than each of its details.
+	detailChunk []byte
 }
 
 type (
@@ -73,6 +83,7 @@ func removeFirst[T any](list []T, count int) []T {
 	if len(list)-count <= max(count, 64) {
 		return slices.Delete(list, 0, count)
 	}
+	clear(list[:count])
 	return list[count:]
 }
 
@@ -85,26 +96,37 @@ func (s *session) add(watermark uint64, stored storedResult) {
 		s.byteCount -= byteCount
 		s.results, s.details = removeFirst(s.results, resultCount), removeFirst(s.details, detailCount)
 	}
-	if stored.sequence != 0 && insertSequence(&s.results, resultHeader{stored.sequence, resultFields{stored.deadline, stored.version}}) {
+	if stored.sequence == 0 {
+		return
+	}
+	if s.buffers == nil && len(s.results) >= minBusyResultCount && watermark > 1 {
+		s.buffers = &sessionBuffers{}
+	}
+	if s.buffers != nil {
+		s.results = s.buffers.results.Grow(s.results, 1)
+	}
+	if insertSequence(&s.results, resultHeader{stored.sequence, resultFields{stored.deadline, stored.version}}) {
 		if s.byteCount += storedResultBytes + len(stored.detail); len(stored.detail) > 0 {
-			insertSequence(&s.details, resultDetail{stored.sequence, s.copyDetail(stored.detail)})
+			s.addDetail(stored.sequence, stored.detail)
 		}
 	}
 }
 
-// copyDetail lets a busy client's details share allocations. Its results leave roughly in the
-// order in which they came, so a chunk is retained little longer than each of its details.
-func (s *session) copyDetail(detail []byte) []byte {
-	chunkBytes := min(s.byteCount/4, maxDetailChunkBytes)
-	if len(detail) > cap(s.detailChunk) && 4*len(detail) > chunkBytes {
-		return bytes.Clone(detail)
+func (s *session) addDetail(sequence uint64, detail []byte) {
+	b := s.buffers
+	if b != nil {
+		s.details = b.details.Grow(s.details, 1)
 	}
-	if len(detail) > cap(s.detailChunk) {
-		s.detailChunk = make([]byte, 0, chunkBytes)
+	if b == nil || len(detail) > detailChunkBytes/4 {
+		insertSequence(&s.details, resultDetail{sequence, bytes.Clone(detail)})
+		return
 	}
-	copied := append(s.detailChunk, detail...)
-	s.detailChunk = copied[len(copied):]
-	return slices.Clip(copied)
+	if len(detail) > cap(b.detailChunk) {
+		b.detailChunk = make([]byte, 0, detailChunkBytes)
+	}
+	copied := append(b.detailChunk, detail...)
+	b.detailChunk = copied[len(copied):]
+	insertSequence(&s.details, resultDetail{sequence, slices.Clip(copied)})
 }
 
 func (s *session) getResult(index int) storedResult {
