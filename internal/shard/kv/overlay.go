@@ -8,6 +8,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
 const (
@@ -70,6 +71,13 @@ func (o *overlay) getEffect(number effectNumber) *overlayEffect {
 
 func (o *overlay) getChain(hash keyHash) *effectNumber {
 	return &o.chains[hash&keyHash(len(o.chains)-1)]
+}
+
+// prefetchNewest starts to load the effect that findLink reads first.
+func (o *overlay) prefetchNewest(hash keyHash) {
+	if number := *o.getChain(hash); number >= o.first {
+		prefetch.Object(o.getEffect(number))
+	}
 }
 
 // findLink returns the link to key's newest effect, or nil if it has none.

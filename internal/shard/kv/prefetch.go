@@ -16,21 +16,34 @@ const (
 func (e *Evaluator) Prefetch(writes []Write) {
 	for index := range writes {
 		prefetch.Object(writes[index].PreparedWrite)
-		prefetch.Slice(writes[index].operands[:min(len(writes[index].operands), maxPrefetchedOperandCount)])
+		prefetch.Slice(limitOperands(writes[index].operands))
 	}
 	clients := make([]clientID, 0, MaxPrefetchCount)
 	for index := range writes {
 		write := writes[index].PreparedWrite
-		prefetchFirst(write.conditions)
-		prefetchFirst(write.mutations)
+		prefetch.Slice(limitOperands(write.conditions))
+		prefetch.Slice(limitOperands(write.mutations))
 		clients = append(clients, write.id.client)
 	}
 	for index := range writes {
+		write := &writes[index]
+		// A write whose first condition has failed on the stored row most likely conflicts, and stores nothing.
+		mutations := limitOperands(write.mutations)
+		if len(write.conditions) > 0 && len(write.operands) > 0 && !write.conditions[0].isMetBy(write.operands[0].asOf(e.entry.LogTime)) {
+			mutations = nil
+			prefetch.Value(e.records.getChain(write.conditions[0].hash))
+			prefetch.Bytes(write.conditions[0].key)
+		}
+		for index := range mutations {
+			m := &mutations[index]
+			prefetch.Value(e.records.getChain(m.hash))
+			prefetch.Bytes(m.key)
+			prefetch.Bytes(m.value[:min(len(m.value), maxPrefetchedValueBytes)])
+		}
+	}
+	for index := range writes {
 		if mutations := writes[index].mutations; len(mutations) > 0 {
-			first := &mutations[0]
-			prefetch.Value(e.records.getChain(first.hash))
-			prefetch.Bytes(first.key)
-			prefetch.Bytes(first.value[:min(len(first.value), maxPrefetchedValueBytes)])
+			e.records.prefetchNewest(mutations[0].hash)
 		}
 	}
 	e.retries.prefetchSessions(clients)
@@ -53,11 +66,7 @@ func prefetchTargets(writes []Write) {
 	}
 }
 
-func prefetchFirst[T any](list []T) {
-	if len(list) > 0 {
-		prefetch.Object(&list[0])
-	}
-}
+func limitOperands[T any](list []T) []T { return list[:min(len(list), maxPrefetchedOperandCount)] }
 
 // prefetchSessions overlaps the cache misses of adding a result for each of up to MaxPrefetchCount clients.
 func (t *RetryTable) prefetchSessions(clients []clientID) {
@@ -76,5 +85,10 @@ func (t *RetryTable) prefetchSessions(clients []clientID) {
 			prefetch.Value(&s.results[0])
 			prefetch.Value(&s.results[count-1])
 		}
+		if count := len(s.details); count > 0 {
+			prefetch.Value(&s.details[0])
+			prefetch.Value(&s.details[count-1])
+		}
+		prefetch.Object(s.buffers)
 	}
 }
