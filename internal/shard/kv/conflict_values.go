@@ -72,8 +72,7 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestam
 	if c.creditBytes < float64(len(current.Value)) {
 		return 0
 	}
-	conflict := &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: current}
-	resultBytes := storedResultBytes + conflict.SizeVT()
+	resultBytes := storedResultBytes + measureConflictResult(current)
 	if e.getRetryPoolShare() > 0.25 {
 		limitBytes = min(limitBytes, max(s.byteCount-resultBytes, minValueCacheBytes))
 	}
@@ -83,7 +82,7 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestam
 	c.creditBytes, c.loggedBytes = c.creditBytes-float64(len(current.Value)), c.loggedBytes+resultBytes
 
 	// Log time keeps the sequences ascending, also past those that only another replica still holds.
-	stored := storedResult{max(uint64(now), s.watermark, s.maxSharedSequence+1), deadline.Add(valueReuseDuration), newResult(conflict)}
+	stored := storedResult{max(uint64(now), s.watermark, s.maxSharedSequence+1), deadline.Add(valueReuseDuration), e.detail.newConflictResult(current)}
 	if count := len(s.results); count > 0 {
 		stored.sequence = max(stored.sequence, s.results[count-1].sequence+1)
 	}

@@ -2,13 +2,15 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
-// The ordered step encodes the two frequent details itself, because the generated code tests each field of pb.Response twice.
+// The ordered step encodes the frequent details itself, because the generated code tests each field of pb.Response twice.
 
 // Field numbers of pb.Response and pb.Record.
 const (
@@ -21,11 +23,25 @@ func appendVarintField(buffer []byte, number protowire.Number, value uint64) []b
 	if value == 0 {
 		return buffer
 	}
-	return protowire.AppendVarint(protowire.AppendTag(buffer, number, protowire.VarintType), value)
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, protowire.EncodeTag(number, protowire.VarintType)), value)
 }
 
-// detailBuffer holds the detail of one result at a time.
-type detailBuffer [64]byte
+// detailBuffer holds the detail of one result at a time, unless that is larger.
+type detailBuffer [1 << 10]byte
+
+func measureConflictResult(current *pb.Record) int {
+	return protowire.SizeTag(responseOutcomeField) + 1 + protowire.SizeTag(responseCurrentField) + protowire.SizeBytes(current.SizeVT())
+}
+
+// newConflictResult is newResult for a conflict with current.
+func (b *detailBuffer) newConflictResult(current *pb.Record) result {
+	size := current.SizeVT()
+	detail := appendVarintField(b[:0], responseOutcomeField, uint64(pb.Outcome_OUTCOME_CONFLICT))
+	detail = protowire.AppendVarint(protowire.AppendTag(detail, responseCurrentField, protowire.BytesType), uint64(size))
+	detail = slices.Grow(detail, size)[:len(detail)+size]
+	_, _ = current.MarshalToSizedBufferVT(detail) // cannot fail
+	return result{detail: detail}
+}
 
 // newCounterResult is newResult for a response with one counter.
 func (b *detailBuffer) newCounterResult(version uint64, counter int64) result {

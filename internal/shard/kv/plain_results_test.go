@@ -11,6 +11,15 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
+func TestConflictResultMatchesTheGeneratedEncoding(t *testing.T) {
+	for _, valueBytes := range []int{0, 100, 256, 5000} {
+		current := &pb.Record{Key: []byte("seat"), Value: make([]byte, valueBytes), Version: 7, ExpiresAtMicros: 1 << 50}
+		expected := newResult(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: current})
+		require.Equal(t, expected, new(detailBuffer).newConflictResult(current))
+		require.Len(t, expected.detail, measureConflictResult(current))
+	}
+}
+
 func TestCounterResultHasTheGeneratedEncoding(t *testing.T) {
 	for _, counter := range []int64{0, -1, 64, math.MinInt64, math.MaxInt64} {
 		response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(counter) | 1, Counters: []int64{counter}}
