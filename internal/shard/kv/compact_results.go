@@ -71,14 +71,6 @@ func (c *resultCoder) readResult(d *decoder) (client clientID, watermark uint64,
 	return slot.client, watermark, stored
 }
 
-func validateCompactResults(compact []byte) error {
-	d, coder := decoder{data: compact}, resultCoder{}
-	for len(d.data) > 0 {
-		coder.readResult(&d)
-	}
-	return d.err
-}
-
 // addCompactResults adds results of format 2.
 func (t *RetryTable) addCompactResults(compact []byte) error {
 	var coder resultCoder

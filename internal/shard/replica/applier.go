@@ -41,7 +41,7 @@ type applier struct {
 	queue   *env.Queue
 
 	appliedReport
-	retries      *kv.AppliedRetries
+	retries      *kv.RetryTable
 	retryAccount *kv.RetryAccount
 	// sealedRetryBytes is the size that retries had in the store's newest state.
 	sealedRetryBytes int
@@ -108,7 +108,7 @@ func (a *applier) install(store *storage.Store, state *statemachine.State, relea
 	a.queue.Post(func() {
 		a.releaseStore(true)
 		a.versions.Close()
-		a.appliedReport, a.retries = appliedReport{Applied: state.Applied, store: store}, kv.NewAppliedRetries(state.Retries)
+		a.appliedReport, a.retries = appliedReport{Applied: state.Applied, store: store}, state.Retries
 		a.txns = txntable.NewApplied(a.Txns)
 		a.publishedTxns.Store(a.txns)
 		a.changes, a.sealedRetryBytes = nil, a.retries.GetSize()
@@ -186,7 +186,7 @@ func (a *applier) applyPending() {
 func (a *applier) report(committed raftgroup.Committed) {
 	a.shared.Peers.ObserveHybridTime(a.HybridTime)
 	a.retryBytes = a.retries.GetSize()
-	a.retries.ChargeAccount(a.retryAccount)
+	a.retryAccount.ChargeTable(a.retries)
 	report, changes := a.appliedReport, a.changes
 	a.changes = nil
 	a.replica.post(func() { a.replica.receiveApplied(report, changes, committed) })
@@ -228,7 +228,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	}); err != nil {
 		return err
 	}
-	if err := a.retries.ApplyResults(entry, next.LogTime); err != nil {
+	if err := entry.ApplyResults(a.retries, next.LogTime); err != nil {
 		return err
 	}
 	next.Txns, next.EntryChecksum = a.txns.GetTable(), a.shared.computeStoredChecksum(logged)
@@ -258,15 +258,14 @@ func (a *applier) seal() {
 
 // beginSeal records a seal of the applied state, and returns that state's encoder.
 func (a *applier) beginSeal() func() []byte {
-	retries := a.retries.GetTable()
-	a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, retries.GetSize()
-	return (&statemachine.State{Applied: a.Applied, Retries: retries}).NewEncoder()
+	a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, a.retries.GetSize()
+	return (&statemachine.State{Applied: a.Applied, Retries: a.retries}).NewEncoder()
 }
 
 // flushExpiredResults replaces a stored state whose retry results have mostly
 // expired. They would otherwise take disk space, and memory at every start.
 func (a *applier) flushExpiredResults() {
-	if a.sealedRetryBytes > 2*max(a.retries.GetTable().GetSize(), idleRetryBytes) {
+	if a.sealedRetryBytes > 2*max(a.retries.GetSize(), idleRetryBytes) {
 		a.flush()
 	}
 }

@@ -60,7 +60,7 @@ func (r *Replica) StartFence(limit time.Duration, done func(Capture, error)) *Fe
 
 func (a *applier) captureState(done func(Capture, error)) {
 	// The children of a frozen parent take writes that no fence has paused.
-	export := a.store.Export(a.Encode(a.retries.GetTable().EncodeMissingResults()))
+	export := a.store.Export(a.Encode(a.retries.EncodeMissingResults()))
 	if a.IsFrozen() || export == nil {
 		done(Capture{}, errFenceFrozen)
 		return

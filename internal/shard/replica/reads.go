@@ -122,7 +122,7 @@ func (r *Replica) ReadShard(done func(*kv.ShardReader, error)) {
 				done(&kv.ShardReader{
 					Shard: a.Shard, Index: a.Entry.Index, LastVersion: a.LastVersion, Close: snapshot.Close,
 					Reader: kv.Reader{Source: snapshot, LogTime: a.LogTime, Locks: a.Txns}, Revoked: a.store.GetCloseSignal(),
-					MissingResultsExpiry: a.retries.GetTable().GetMissingResultsExpiry(), HybridTime: a.HybridTime,
+					MissingResultsExpiry: a.retries.GetMissingResultsExpiry(), HybridTime: a.HybridTime,
 				}, nil)
 			})
 		})

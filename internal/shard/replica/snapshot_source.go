@@ -27,7 +27,7 @@ func (r *Replica) sendSnapshot(member *pb.Replica, leaderTerm ids.Term, done fun
 			case a.IsFrozen(): // The receiver must apply the cutover itself, to create the children.
 				opened(store.StreamDurableFiles(mayCopyTables))
 			default:
-				opened(store.StreamFiles(a.Encode(a.retries.GetTable().Encode()), mayCopyTables))
+				opened(store.StreamFiles(a.Encode(a.retries.Encode()), mayCopyTables))
 			}
 		})
 	}
