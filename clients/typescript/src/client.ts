@@ -13,7 +13,7 @@ import {
 import { deleteRange, loadRecords } from "./bulk-writes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { GET, SCAN, TXN } from "./encoding.js";
-import { ConflictError, RejectedError } from "./errors.js";
+import { ConflictError, createWithoutStack, RejectedError } from "./errors.js";
 import * as pb from "./protocol.js";
 import { readKeys, scanRecords } from "./reads.js";
 import { convertOptionalRecord, convertRecord, copyBytes } from "./records.js";
@@ -190,6 +190,8 @@ function convertWriteResponse({
   records = [],
   current,
 }: pb.Response): types.WriteResult {
-  if (outcome === pb.Outcome.CONFLICT) throw new ConflictError(copyBytes(current?.key), convertOptionalRecord(current), replayed);
+  if (outcome === pb.Outcome.CONFLICT) {
+    throw createWithoutStack(() => new ConflictError(copyBytes(current?.key), convertOptionalRecord(current), replayed));
+  }
   return { outcome: "applied", version, replayed, counters, records: records.map(convertOptionalRecord) };
 }

@@ -4,10 +4,11 @@
  * A node's answer describes one attempt. An attempt without a definite answer may still apply, however
  * the later ones end. From then on the write is in doubt: it is applied, a conflict or unknown, never rejected.
  */
+import { onAbort } from "./abort.js";
 import { checkTimeout, newArgumentError } from "./arguments.js";
 import type { Connection } from "./connection.js";
 import { encodeBody, type RequestKind } from "./encoding.js";
-import { RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
+import { createWithoutStack, RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
 import { ConnectionPool, type PoolListener } from "./pool.js";
 import * as pb from "./protocol.js";
 import type { CallOptions, ClientOptions } from "./types.js";
@@ -110,11 +111,7 @@ export class Dispatcher implements PoolListener<Call> {
       this.#pendingCount++;
       this.#pendingBytes += body.length;
       call.timer = setTimeout(this.#expireCall, timeoutMs, call);
-      if (signal) {
-        const abort = (): void => this.#abortCall(call, "aborted by the signal");
-        signal.addEventListener("abort", abort);
-        call.removeAbortListener = () => signal.removeEventListener("abort", abort);
-      }
+      if (signal) call.removeAbortListener = onAbort(signal, () => this.#abortCall(call, "aborted by the signal"));
       this.#enqueueCall(call);
     });
   }
@@ -257,9 +254,15 @@ export class Dispatcher implements PoolListener<Call> {
     return true;
   }
 
-  readonly #expireCall = (call: Call): void => this.#abortCall(call, `timed out after ${call.timeoutMs} ms`);
+  /** After a blocked turn of the event loop, timers run before the sockets are read, so the response gets one turn to arrive. */
+  readonly #expireCall = (call: Call): void => {
+    const expire = (): void => this.#abortCall(call, `timed out after ${call.timeoutMs} ms`);
+    if (call.connection) setImmediate(expire);
+    else expire();
+  };
 
   #abortCall(call: Call, cause: string): void {
+    if (call.isFinished) return;
     call.isInDoubt ||= call.connection !== undefined && call.mayApply;
     const lastMessage = this.pool.selectConnection() ? call.lastFailure?.message : this.pool.lastError;
     this.#failCall(call, {
@@ -274,9 +277,11 @@ export class Dispatcher implements PoolListener<Call> {
     this.#queue.delete(call);
     const message = failure.message ?? "";
     call.reject(
-      call.isInDoubt
-        ? new UnknownOutcomeError(message, this.#clock.getSettleTime(call.deadlineMicros))
-        : new RejectedError(getReason(failure), message, failure.retryDelayMs),
+      createWithoutStack(() =>
+        call.isInDoubt
+          ? new UnknownOutcomeError(message, this.#clock.getSettleTime(call.deadlineMicros))
+          : new RejectedError(getReason(failure), message, failure.retryDelayMs),
+      ),
     );
   }
 

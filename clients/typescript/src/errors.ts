@@ -25,11 +25,7 @@ export class ConflictError extends Error {
     /** This is the stored conflict of an earlier call with the same idempotency key, so `current` may be stale. */
     readonly replayed: boolean,
   ) {
-    // Conflicts are the usual result in an on-sale, and a stack trace would cost as much as the rest of the write.
-    const { stackTraceLimit } = Error;
-    Reflect.set(Error, "stackTraceLimit", 0);
     super(`conflict: key ${quoteKey(key)} ${current ? `has version ${current.version}` : "is absent"}`);
-    Reflect.set(Error, "stackTraceLimit", stackTraceLimit);
   }
 }
 
@@ -67,4 +63,17 @@ export class UnknownOutcomeError extends Error {
 /** @internal */
 export function quoteKey(key: Buffer): string {
   return JSON.stringify(key.toString("utf8", 0, 100));
+}
+
+/**
+ * For the outcomes of requests, of which an on-sale or an overload has thousands a second. A stack
+ * trace would cost as much as the rest of the request, and show only the client's own callbacks.
+ * @internal
+ */
+export function createWithoutStack(create: () => Error): Error {
+  const { stackTraceLimit } = Error;
+  Reflect.set(Error, "stackTraceLimit", 0);
+  const error = create();
+  Reflect.set(Error, "stackTraceLimit", stackTraceLimit);
+  return error;
 }

@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type ClientDuplexStream, type ServiceError, status } from "@grpc/grpc-js";
 
+import { onAbort } from "./abort.js";
 import type { Connection } from "./connection.js";
 import { RejectedError, type RejectionReason } from "./errors.js";
 import type { ConnectionPool } from "./pool.js";
@@ -134,8 +135,7 @@ export async function* watchRange(
       const stream = WatchStream.get(connection);
       const queue = new UpdateQueue();
       const watchId = stream.open({ ...first, cursor }, queue);
-      const interrupt = (): void => queue.push({ errorCode: status.CANCELLED });
-      signal?.addEventListener("abort", interrupt);
+      const removeAbortListener = signal && onAbort(signal, () => queue.push({ errorCode: status.CANCELLED }));
       try {
         let update: pb.WatchUpdate | undefined;
         while ((update = await queue.take(silenceMs)) && !update.errorCode && isActive()) {
@@ -154,7 +154,7 @@ export async function* watchRange(
         if (reason) throw new RejectedError(reason, update?.errorMessage ?? "");
         if (!update) silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
       } finally {
-        signal?.removeEventListener("abort", interrupt);
+        removeAbortListener?.();
         stream.close(watchId);
       }
     }

@@ -1,5 +1,6 @@
 /** The rules of retries, against scripted nodes. */
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 
@@ -113,6 +114,15 @@ test("an unanswered write is unknown until after its deadline, and an unanswered
   assert.ok(error instanceof UnknownOutcomeError);
   assert.ok(error.settledAt.getTime() + 3_600_000 >= Number((listWriteIds()[1]?.deadlineMicros ?? 0n) / 1000n) + 3000);
   await assert.rejects(store.get("key", { timeoutMs: 20 }), { name: "RejectedError", message: /timed out after 20 ms/ });
+});
+
+test("calls that share a signal add one listener, and all end with it", async (context) => {
+  const { store } = await connectToScript(context, []);
+  const controller = new AbortController();
+  const reads = Array.from({ length: 20 }, () => assert.rejects(store.get("key", { signal: controller.signal }), /aborted by the signal/));
+  assert.equal(getEventListeners(controller.signal, "abort").length, 1);
+  controller.abort();
+  await Promise.all(reads);
 });
 
 test("without a confirmed time, the first attempt only asks the shard for it", async (context) => {
