@@ -46,19 +46,29 @@ func (c *Client) CheckConditionalLoads(ctx context.Context) error { return c.Rai
 func (c *Client) visitShardStarts(send func(starts []string) error) error {
 	const firstKey = "\x00"
 	isVisited := map[string]bool{"": true, firstKey: true}
+	// A shard that appears at a visited key may be the child of a merge, whose other parent no request has reached.
+	isReached := map[uint64]bool{}
 	for starts := []string{firstKey}; len(starts) > 0; {
+		for _, start := range starts {
+			isReached[c.routes.Lookup([]byte(start)).GetShard().GetId()] = true
+		}
 		if err := send(starts); err != nil {
 			return err
 		}
 		// The responses have corrected the routes, so no shard is missed, even if one splits meanwhile.
 		starts = nil
 		for _, route := range c.routes.List(keys.Range{}) {
+			if !isReached[route.Shard.Id] {
+				starts, isReached[route.Shard.Id] = append(starts, max(string(route.Shard.Start), firstKey)), true
+			}
 			for _, boundary := range []string{string(route.Shard.Start), string(route.Shard.End)} {
 				if !isVisited[boundary] {
 					starts, isVisited[boundary] = append(starts, boundary), true
 				}
 			}
 		}
+		slices.Sort(starts)
+		starts = slices.Compact(starts)
 	}
 	return nil
 }

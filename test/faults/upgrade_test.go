@@ -65,6 +65,7 @@ func TestRollingUpgrade(t *testing.T) {
 
 	a.runOnSale(released, "--split-at=1s", func() {})
 	a.runOnSale(released, "--no-split", a.mergeAllShards)
+	harness.RunBinary(t, released, "split", "list", "--endpoints", strings.Join(a.cluster.Endpoints(), ",")).RequireSuccess(t)
 	a.finish()
 }
 

@@ -262,8 +262,8 @@ type Split struct {
 	EndTimeMicros      int64       `protobuf:"varint,16,opt,name=end_time_micros,json=endTimeMicros,proto3" json:"end_time_micros,omitempty"`
 	// The nodes that held the parent, and so hold the children at first.
 	NodeIds []uint64 `protobuf:"varint,17,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// The children replace the parents. Both are in key order, and a split has one parent. A merge has two, one
-	// child, and no right_id; its key is the boundary that it removes. Both are empty in a split that began below cluster version 2.
+	// The children replace the parents. Both are in key order, and a split has one parent. Both are empty in a split that
+	// began below cluster version 2. A merge has two parents and no such list: left_id is its child, and key the boundary that it removes.
 	Parents  []*Split_Parent `protobuf:"bytes,18,rep,name=parents,proto3" json:"parents,omitempty"`
 	Children []*Split_Child  `protobuf:"bytes,19,rep,name=children,proto3" json:"children,omitempty"`
 	// Only in the record of a split that has not begun, and so in no shard's log:

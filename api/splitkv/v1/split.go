@@ -25,6 +25,9 @@ func GetMaxSplitChildren(version ids.ClusterVersion) int {
 
 // ListChildIDs returns the IDs of the children in key order, or nil if s is nil.
 func (s *Split) ListChildIDs() (childIDs []ids.ShardID) {
+	if s.IsMerge() {
+		return []ids.ShardID{ids.ShardID(s.LeftId)}
+	}
 	if s != nil && len(s.Children) == 0 {
 		return []ids.ShardID{ids.ShardID(s.LeftId), ids.ShardID(s.RightId)}
 	}
@@ -57,6 +60,9 @@ func (s *Split) HasRightParent(id ids.ShardID) bool {
 
 // ListKeys returns the first key of each child but the first.
 func (s *Split) ListKeys() (splitKeys [][]byte) {
+	if s.IsMerge() {
+		return nil
+	}
 	if len(s.Children) == 0 {
 		return [][]byte{s.Key}
 	}

@@ -36,7 +36,9 @@ func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID)
 // NewCommit returns the entry that commits record, and names each child's first leader.
 func NewCommit(record *pb.Split, leaders []ids.ReplicaID) *statepb.Control {
 	commit := &statepb.SplitCommit{SplitId: record.Id}
-	if len(record.Children) == 0 {
+	if record.IsMerge() {
+		commit.LeftLeaderReplicaId = uint64(leaders[0])
+	} else if len(record.Children) == 0 {
 		commit.LeftLeaderReplicaId, commit.RightLeaderReplicaId = uint64(leaders[0]), uint64(leaders[1])
 	}
 	for index := range record.Children {

@@ -67,7 +67,7 @@ func NewMergeRecord(left, right *pb.Shard, lastIndex ids.Index) *pb.Split {
 		Parents: []*pb.Split_Parent{
 			{Id: left.Id, Generation: left.Generation, Shard: left}, {Id: right.Id, Generation: right.Generation, Shard: right},
 		},
-		Children: []*pb.Split_Child{{Start: left.Start}}, ChildIndex: uint64(lastIndex) + childIndexGap,
+		ChildIndex: uint64(lastIndex) + childIndexGap,
 	}
 }
 
