@@ -11,6 +11,7 @@ import type { TlsOptions } from "./types.js";
 
 /** A node reads no further, not even a ping, while 16,384 requests or 32 MiB of one stream are unanswered. */
 const MAX_IN_FLIGHT_COUNT = 15_000;
+const SLOT_COUNT = MAX_IN_FLIGHT_COUNT;
 const MAX_IN_FLIGHT_BYTES = 8 << 20;
 /** A full batch leaves at once, so that the node works on it while the caller produces the next. */
 const MAX_BATCH_COUNT = 512;
@@ -73,9 +74,15 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   readonly #metadata = new grpc.Metadata();
   readonly #stream: grpc.ClientDuplexStream<Uint8Array, pb.ResponseBatch>;
   readonly #listener: ConnectionListener<A>;
-  readonly #attempts = new Map<number, A>();
+  /**
+   * An attempt's slot is its ID modulo SLOT_COUNT, and each use of a slot has a higher ID.
+   * The discarded tables of a Map would keep finished calls alive until a full garbage collection.
+   */
+  #attempts: (A | undefined)[] = [];
+  readonly #attemptIds: number[] = [];
+  readonly #freeSlots: number[] = [];
+  #inFlightCount = 0;
   readonly #cancelFunctions: (() => void)[] = [];
-  #nextId = ROUTE_QUERY_ID + 1;
   #inFlightBytes = 0;
   readonly #batch = new BinaryWriter();
   #batchCount = 0;
@@ -106,15 +113,15 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   }
 
   get inFlightCount(): number {
-    return this.#attempts.size;
+    return this.#inFlightCount;
   }
 
   get hasRoom(): boolean {
-    return this.#attempts.size < MAX_IN_FLIGHT_COUNT && this.#inFlightBytes < MAX_IN_FLIGHT_BYTES;
+    return this.#inFlightCount < MAX_IN_FLIGHT_COUNT && this.#inFlightBytes < MAX_IN_FLIGHT_BYTES;
   }
 
   listUnanswered(): A[] {
-    return [...this.#attempts.values()];
+    return this.#attempts.filter((attempt) => attempt !== undefined);
   }
 
   /** The stream takes encoded messages, and is cancelled when the connection closes. */
@@ -126,9 +133,12 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
 
   /** The requests of one turn of the event loop share a batch. */
   send(attempt: A, remainingMs: number, writeId: pb.WriteID | undefined): void {
-    const id = this.#nextId++;
+    const slot = this.#freeSlots.pop() ?? this.#attempts.length;
+    const id = (this.#attemptIds[slot] ?? slot) + SLOT_COUNT;
+    this.#attemptIds[slot] = id;
     appendAttempt(this.#batch, id, attempt, remainingMs, writeId);
-    this.#attempts.set(id, attempt);
+    this.#attempts[slot] = attempt;
+    this.#inFlightCount++;
     this.#inFlightBytes += attempt.body.length;
     this.#batchBytes += attempt.body.length;
     if (++this.#batchCount >= MAX_BATCH_COUNT || this.#batchBytes >= MAX_BATCH_BYTES) {
@@ -155,7 +165,7 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     for (const cancel of this.#cancelFunctions) cancel();
     this.#channel.close();
     const unanswered = this.listUnanswered();
-    this.#attempts.clear();
+    this.#attempts = [];
     this.#listener.onClose(this, error, unanswered);
   }
 
@@ -172,9 +182,14 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     const responses = batch.responses ?? [];
     const attempts = responses.map((response) => {
       const id = Number(response.id);
-      const attempt = this.#attempts.get(id);
-      this.#attempts.delete(id);
-      this.#inFlightBytes -= attempt?.body.length ?? 0;
+      const slot = id % SLOT_COUNT;
+      const attempt = this.#attemptIds[slot] === id ? this.#attempts[slot] : undefined;
+      if (attempt) {
+        this.#attempts[slot] = undefined;
+        this.#freeSlots.push(slot);
+        this.#inFlightCount--;
+        this.#inFlightBytes -= attempt.body.length;
+      }
       return attempt;
     });
     this.#listener.onBatch(this, batch, attempts);
