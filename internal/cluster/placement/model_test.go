@@ -92,7 +92,7 @@ func (m *model) getPeakDemand() (peak float64) {
 
 // observe returns the cluster with fresh readings.
 func (m *model) observe() *Cluster {
-	view := &Cluster{Nodes: slices.Clone(m.Nodes), Shards: slices.Clone(m.Shards), Frozen: m.Frozen, Replication: m.Replication}
+	view := &Cluster{Nodes: slices.Clone(m.Nodes), Shards: slices.Clone(m.Shards), Frozen: m.Frozen, Replication: m.Replication, Merge: m.Merge}
 	demands := m.listDemands()
 	for index := range view.Nodes {
 		view.Nodes[index].Load = view.Nodes[index].Load.CloneVT()
