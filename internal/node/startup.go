@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
@@ -105,6 +106,7 @@ func (n *Node) Start() (err error) {
 		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange, MaxClusterVersion: options.MaxClusterVersion,
 		Send: func(to ids.NodeID, ping *peerpb.Ping) { n.sendWithEpoch(to, &peerpb.Message{Ping: ping}) },
 	})
+	shared.Latency = latency.NewRecorder(options.Runtime.Elapsed(), shared.Peers.ClusterTime)
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
@@ -115,7 +117,7 @@ func (n *Node) Start() (err error) {
 		GetReplica: n.getServingReplica, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
 		FanIn:  fanin.NewMeter(options.FanInConfig, shared.NodeID, func() []*pb.Node { return n.directory.ListRegisteredNodes() }),
 		IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown, CheckFeature: n.checkFeature,
-		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections,
+		GetPeerSilence: shared.Peers.GetSilence, Rejections: &shared.Counters.Rejections, Latency: shared.Latency,
 	})
 	n.gateway.Transactions = n.newTransactionService()
 	n.watches = n.newWatchHub(identity.ClusterId)

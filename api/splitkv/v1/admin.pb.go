@@ -2731,7 +2731,7 @@ var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1dapi/splitkv/v1/recovery.proto\x1a api/splitkv/v1/replication.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
+	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1capi/splitkv/v1/latency.proto\x1a\x1capi/splitkv/v1/restore.proto\x1a\x1dapi/splitkv/v1/recovery.proto\x1a api/splitkv/v1/replication.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -2944,7 +2944,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file2\xf2\x11\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file2\xb3\x13\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2965,7 +2965,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"ListSplits\x12\x1d.splitkv.v1.ListSplitsRequest\x1a\x1e.splitkv.v1.ListSplitsResponse\x12K\n" +
 	"\n" +
-	"ListEvents\x12\x1d.splitkv.v1.ListEventsRequest\x1a\x1e.splitkv.v1.ListEventsResponse\x12I\n" +
+	"ListEvents\x12\x1d.splitkv.v1.ListEventsRequest\x1a\x1e.splitkv.v1.ListEventsResponse\x12]\n" +
+	"\x10ListSlowRequests\x12#.splitkv.v1.ListSlowRequestsRequest\x1a$.splitkv.v1.ListSlowRequestsResponse\x12`\n" +
+	"\x11GetLatencyHistory\x12$.splitkv.v1.GetLatencyHistoryRequest\x1a%.splitkv.v1.GetLatencyHistoryResponse\x12I\n" +
 	"\n" +
 	"AbortSplit\x12\x1d.splitkv.v1.AbortSplitRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12K\n" +
 	"\vSetCopyRate\x12\x1e.splitkv.v1.SetCopyRateRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12B\n" +
@@ -2999,79 +3001,83 @@ func file_api_splitkv_v1_admin_proto_rawDescGZIP() []byte {
 var file_api_splitkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_splitkv_v1_admin_proto_goTypes = []any{
-	(Node_State)(0),                // 0: splitkv.v1.Node.State
-	(*Node)(nil),                   // 1: splitkv.v1.Node
-	(*NodeLoad)(nil),               // 2: splitkv.v1.NodeLoad
-	(*NodeStatus)(nil),             // 3: splitkv.v1.NodeStatus
-	(*InitClusterRequest)(nil),     // 4: splitkv.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),    // 5: splitkv.v1.InitClusterResponse
-	(*GetClusterRequest)(nil),      // 6: splitkv.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),     // 7: splitkv.v1.GetClusterResponse
-	(*GetNodeRequest)(nil),         // 8: splitkv.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),        // 9: splitkv.v1.GetNodeResponse
-	(*ScrubStatus)(nil),            // 10: splitkv.v1.ScrubStatus
-	(*TableIndexStatus)(nil),       // 11: splitkv.v1.TableIndexStatus
-	(*SetNodeStateRequest)(nil),    // 12: splitkv.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 13: splitkv.v1.SetNodeStateResponse
-	(*SetAutomationRequest)(nil),   // 14: splitkv.v1.SetAutomationRequest
-	(*SetAutomationResponse)(nil),  // 15: splitkv.v1.SetAutomationResponse
-	(*ListShardsRequest)(nil),      // 16: splitkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 17: splitkv.v1.ListShardsResponse
-	(*GetSplitRequest)(nil),        // 18: splitkv.v1.GetSplitRequest
-	(*GetSplitResponse)(nil),       // 19: splitkv.v1.GetSplitResponse
-	(*ListSplitsRequest)(nil),      // 20: splitkv.v1.ListSplitsRequest
-	(*ListSplitsResponse)(nil),     // 21: splitkv.v1.ListSplitsResponse
-	(*AbortSplitRequest)(nil),      // 22: splitkv.v1.AbortSplitRequest
-	(*Event)(nil),                  // 23: splitkv.v1.Event
-	(*ListEventsRequest)(nil),      // 24: splitkv.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 25: splitkv.v1.ListEventsResponse
-	(*MoveShardRequest)(nil),       // 26: splitkv.v1.MoveShardRequest
-	(*TransferLeaderRequest)(nil),  // 27: splitkv.v1.TransferLeaderRequest
-	(*VerifyShardRequest)(nil),     // 28: splitkv.v1.VerifyShardRequest
-	(*VerifyShardResponse)(nil),    // 29: splitkv.v1.VerifyShardResponse
-	(*ScatterRequest)(nil),         // 30: splitkv.v1.ScatterRequest
-	(*ScatterResponse)(nil),        // 31: splitkv.v1.ScatterResponse
-	(*ConfirmDiskRequest)(nil),     // 32: splitkv.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),    // 33: splitkv.v1.ConfirmDiskResponse
-	(*CaptureClusterRequest)(nil),  // 34: splitkv.v1.CaptureClusterRequest
-	(*CaptureClusterResponse)(nil), // 35: splitkv.v1.CaptureClusterResponse
-	(*RetainCaptureRequest)(nil),   // 36: splitkv.v1.RetainCaptureRequest
-	(*RetainCaptureResponse)(nil),  // 37: splitkv.v1.RetainCaptureResponse
-	(*ReadShardRequest)(nil),       // 38: splitkv.v1.ReadShardRequest
-	(*ReadShardResponse)(nil),      // 39: splitkv.v1.ReadShardResponse
-	(*WritePieceRequest)(nil),      // 40: splitkv.v1.WritePieceRequest
-	(Resource)(0),                  // 41: splitkv.v1.Resource
-	(*ShardStatus)(nil),            // 42: splitkv.v1.ShardStatus
-	(*ReplicationPolicy)(nil),      // 43: splitkv.v1.ReplicationPolicy
-	(*ArchiveConfig)(nil),          // 44: splitkv.v1.ArchiveConfig
-	(*Verification)(nil),           // 45: splitkv.v1.Verification
-	(*NodeArchiveStatus)(nil),      // 46: splitkv.v1.NodeArchiveStatus
-	(*Split)(nil),                  // 47: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 48: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 49: splitkv.v1.Shard
-	(*Record)(nil),                 // 50: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 51: splitkv.v1.IdempotencyResult
-	(*BackupTarget)(nil),           // 52: splitkv.v1.BackupTarget
-	(*SetReplicasRequest)(nil),     // 53: splitkv.v1.SetReplicasRequest
-	(*SetArchiveRequest)(nil),      // 54: splitkv.v1.SetArchiveRequest
-	(*SplitShardRequest)(nil),      // 55: splitkv.v1.SplitShardRequest
-	(*MergeShardsRequest)(nil),     // 56: splitkv.v1.MergeShardsRequest
-	(*KeepBoundariesRequest)(nil),  // 57: splitkv.v1.KeepBoundariesRequest
-	(*SetCopyRateRequest)(nil),     // 58: splitkv.v1.SetCopyRateRequest
-	(*RecoverShardsRequest)(nil),   // 59: splitkv.v1.RecoverShardsRequest
-	(*VerifyPieceRequest)(nil),     // 60: splitkv.v1.VerifyPieceRequest
-	(*LoadSectionRequest)(nil),     // 61: splitkv.v1.LoadSectionRequest
-	(*ProbeTargetRequest)(nil),     // 62: splitkv.v1.ProbeTargetRequest
-	(*SetReplicasResponse)(nil),    // 63: splitkv.v1.SetReplicasResponse
-	(*SetArchiveResponse)(nil),     // 64: splitkv.v1.SetArchiveResponse
-	(*SplitShardResponse)(nil),     // 65: splitkv.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),    // 66: splitkv.v1.MergeShardsResponse
-	(*KeepBoundariesResponse)(nil), // 67: splitkv.v1.KeepBoundariesResponse
-	(*RecoverShardsResponse)(nil),  // 68: splitkv.v1.RecoverShardsResponse
-	(*WritePieceResponse)(nil),     // 69: splitkv.v1.WritePieceResponse
-	(*VerifyPieceResponse)(nil),    // 70: splitkv.v1.VerifyPieceResponse
-	(*LoadSectionResponse)(nil),    // 71: splitkv.v1.LoadSectionResponse
-	(*ProbeTargetResponse)(nil),    // 72: splitkv.v1.ProbeTargetResponse
+	(Node_State)(0),                   // 0: splitkv.v1.Node.State
+	(*Node)(nil),                      // 1: splitkv.v1.Node
+	(*NodeLoad)(nil),                  // 2: splitkv.v1.NodeLoad
+	(*NodeStatus)(nil),                // 3: splitkv.v1.NodeStatus
+	(*InitClusterRequest)(nil),        // 4: splitkv.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 5: splitkv.v1.InitClusterResponse
+	(*GetClusterRequest)(nil),         // 6: splitkv.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),        // 7: splitkv.v1.GetClusterResponse
+	(*GetNodeRequest)(nil),            // 8: splitkv.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),           // 9: splitkv.v1.GetNodeResponse
+	(*ScrubStatus)(nil),               // 10: splitkv.v1.ScrubStatus
+	(*TableIndexStatus)(nil),          // 11: splitkv.v1.TableIndexStatus
+	(*SetNodeStateRequest)(nil),       // 12: splitkv.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),      // 13: splitkv.v1.SetNodeStateResponse
+	(*SetAutomationRequest)(nil),      // 14: splitkv.v1.SetAutomationRequest
+	(*SetAutomationResponse)(nil),     // 15: splitkv.v1.SetAutomationResponse
+	(*ListShardsRequest)(nil),         // 16: splitkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 17: splitkv.v1.ListShardsResponse
+	(*GetSplitRequest)(nil),           // 18: splitkv.v1.GetSplitRequest
+	(*GetSplitResponse)(nil),          // 19: splitkv.v1.GetSplitResponse
+	(*ListSplitsRequest)(nil),         // 20: splitkv.v1.ListSplitsRequest
+	(*ListSplitsResponse)(nil),        // 21: splitkv.v1.ListSplitsResponse
+	(*AbortSplitRequest)(nil),         // 22: splitkv.v1.AbortSplitRequest
+	(*Event)(nil),                     // 23: splitkv.v1.Event
+	(*ListEventsRequest)(nil),         // 24: splitkv.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 25: splitkv.v1.ListEventsResponse
+	(*MoveShardRequest)(nil),          // 26: splitkv.v1.MoveShardRequest
+	(*TransferLeaderRequest)(nil),     // 27: splitkv.v1.TransferLeaderRequest
+	(*VerifyShardRequest)(nil),        // 28: splitkv.v1.VerifyShardRequest
+	(*VerifyShardResponse)(nil),       // 29: splitkv.v1.VerifyShardResponse
+	(*ScatterRequest)(nil),            // 30: splitkv.v1.ScatterRequest
+	(*ScatterResponse)(nil),           // 31: splitkv.v1.ScatterResponse
+	(*ConfirmDiskRequest)(nil),        // 32: splitkv.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),       // 33: splitkv.v1.ConfirmDiskResponse
+	(*CaptureClusterRequest)(nil),     // 34: splitkv.v1.CaptureClusterRequest
+	(*CaptureClusterResponse)(nil),    // 35: splitkv.v1.CaptureClusterResponse
+	(*RetainCaptureRequest)(nil),      // 36: splitkv.v1.RetainCaptureRequest
+	(*RetainCaptureResponse)(nil),     // 37: splitkv.v1.RetainCaptureResponse
+	(*ReadShardRequest)(nil),          // 38: splitkv.v1.ReadShardRequest
+	(*ReadShardResponse)(nil),         // 39: splitkv.v1.ReadShardResponse
+	(*WritePieceRequest)(nil),         // 40: splitkv.v1.WritePieceRequest
+	(Resource)(0),                     // 41: splitkv.v1.Resource
+	(*ShardStatus)(nil),               // 42: splitkv.v1.ShardStatus
+	(*ReplicationPolicy)(nil),         // 43: splitkv.v1.ReplicationPolicy
+	(*ArchiveConfig)(nil),             // 44: splitkv.v1.ArchiveConfig
+	(*Verification)(nil),              // 45: splitkv.v1.Verification
+	(*NodeArchiveStatus)(nil),         // 46: splitkv.v1.NodeArchiveStatus
+	(*Split)(nil),                     // 47: splitkv.v1.Split
+	(*SplitProgress)(nil),             // 48: splitkv.v1.SplitProgress
+	(*Shard)(nil),                     // 49: splitkv.v1.Shard
+	(*Record)(nil),                    // 50: splitkv.v1.Record
+	(*IdempotencyResult)(nil),         // 51: splitkv.v1.IdempotencyResult
+	(*BackupTarget)(nil),              // 52: splitkv.v1.BackupTarget
+	(*SetReplicasRequest)(nil),        // 53: splitkv.v1.SetReplicasRequest
+	(*SetArchiveRequest)(nil),         // 54: splitkv.v1.SetArchiveRequest
+	(*SplitShardRequest)(nil),         // 55: splitkv.v1.SplitShardRequest
+	(*MergeShardsRequest)(nil),        // 56: splitkv.v1.MergeShardsRequest
+	(*KeepBoundariesRequest)(nil),     // 57: splitkv.v1.KeepBoundariesRequest
+	(*ListSlowRequestsRequest)(nil),   // 58: splitkv.v1.ListSlowRequestsRequest
+	(*GetLatencyHistoryRequest)(nil),  // 59: splitkv.v1.GetLatencyHistoryRequest
+	(*SetCopyRateRequest)(nil),        // 60: splitkv.v1.SetCopyRateRequest
+	(*RecoverShardsRequest)(nil),      // 61: splitkv.v1.RecoverShardsRequest
+	(*VerifyPieceRequest)(nil),        // 62: splitkv.v1.VerifyPieceRequest
+	(*LoadSectionRequest)(nil),        // 63: splitkv.v1.LoadSectionRequest
+	(*ProbeTargetRequest)(nil),        // 64: splitkv.v1.ProbeTargetRequest
+	(*SetReplicasResponse)(nil),       // 65: splitkv.v1.SetReplicasResponse
+	(*SetArchiveResponse)(nil),        // 66: splitkv.v1.SetArchiveResponse
+	(*SplitShardResponse)(nil),        // 67: splitkv.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),       // 68: splitkv.v1.MergeShardsResponse
+	(*KeepBoundariesResponse)(nil),    // 69: splitkv.v1.KeepBoundariesResponse
+	(*ListSlowRequestsResponse)(nil),  // 70: splitkv.v1.ListSlowRequestsResponse
+	(*GetLatencyHistoryResponse)(nil), // 71: splitkv.v1.GetLatencyHistoryResponse
+	(*RecoverShardsResponse)(nil),     // 72: splitkv.v1.RecoverShardsResponse
+	(*WritePieceResponse)(nil),        // 73: splitkv.v1.WritePieceResponse
+	(*VerifyPieceResponse)(nil),       // 74: splitkv.v1.VerifyPieceResponse
+	(*LoadSectionResponse)(nil),       // 75: splitkv.v1.LoadSectionResponse
+	(*ProbeTargetResponse)(nil),       // 76: splitkv.v1.ProbeTargetResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -3120,52 +3126,56 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	18, // 43: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
 	20, // 44: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
 	24, // 45: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
-	22, // 46: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	58, // 47: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	26, // 48: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	27, // 49: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	28, // 50: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	30, // 51: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	32, // 52: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	59, // 53: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
-	38, // 54: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	40, // 55: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
-	60, // 56: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
-	61, // 57: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
-	62, // 58: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
-	34, // 59: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	36, // 60: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 61: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 62: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 63: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	13, // 64: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	15, // 65: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	63, // 66: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
-	64, // 67: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
-	17, // 68: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	65, // 69: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	66, // 70: splitkv.v1.Admin.MergeShards:output_type -> splitkv.v1.MergeShardsResponse
-	67, // 71: splitkv.v1.Admin.KeepBoundaries:output_type -> splitkv.v1.KeepBoundariesResponse
-	19, // 72: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	21, // 73: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	25, // 74: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
-	19, // 75: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 76: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	42, // 77: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	42, // 78: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	29, // 79: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	31, // 80: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	33, // 81: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	68, // 82: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
-	39, // 83: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	69, // 84: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
-	70, // 85: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
-	71, // 86: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
-	72, // 87: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
-	35, // 88: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	37, // 89: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	61, // [61:90] is the sub-list for method output_type
-	32, // [32:61] is the sub-list for method input_type
+	58, // 46: splitkv.v1.Admin.ListSlowRequests:input_type -> splitkv.v1.ListSlowRequestsRequest
+	59, // 47: splitkv.v1.Admin.GetLatencyHistory:input_type -> splitkv.v1.GetLatencyHistoryRequest
+	22, // 48: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	60, // 49: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	26, // 50: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	27, // 51: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	28, // 52: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	30, // 53: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	32, // 54: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	61, // 55: splitkv.v1.Admin.RecoverShards:input_type -> splitkv.v1.RecoverShardsRequest
+	38, // 56: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	40, // 57: splitkv.v1.Admin.WritePiece:input_type -> splitkv.v1.WritePieceRequest
+	62, // 58: splitkv.v1.Admin.VerifyPiece:input_type -> splitkv.v1.VerifyPieceRequest
+	63, // 59: splitkv.v1.Admin.LoadSection:input_type -> splitkv.v1.LoadSectionRequest
+	64, // 60: splitkv.v1.Admin.ProbeTarget:input_type -> splitkv.v1.ProbeTargetRequest
+	34, // 61: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	36, // 62: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 63: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 64: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 65: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	13, // 66: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	15, // 67: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	65, // 68: splitkv.v1.Admin.SetReplicas:output_type -> splitkv.v1.SetReplicasResponse
+	66, // 69: splitkv.v1.Admin.SetArchive:output_type -> splitkv.v1.SetArchiveResponse
+	17, // 70: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	67, // 71: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	68, // 72: splitkv.v1.Admin.MergeShards:output_type -> splitkv.v1.MergeShardsResponse
+	69, // 73: splitkv.v1.Admin.KeepBoundaries:output_type -> splitkv.v1.KeepBoundariesResponse
+	19, // 74: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	21, // 75: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	25, // 76: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	70, // 77: splitkv.v1.Admin.ListSlowRequests:output_type -> splitkv.v1.ListSlowRequestsResponse
+	71, // 78: splitkv.v1.Admin.GetLatencyHistory:output_type -> splitkv.v1.GetLatencyHistoryResponse
+	19, // 79: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 80: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	42, // 81: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	42, // 82: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	29, // 83: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	31, // 84: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	33, // 85: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	72, // 86: splitkv.v1.Admin.RecoverShards:output_type -> splitkv.v1.RecoverShardsResponse
+	39, // 87: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	73, // 88: splitkv.v1.Admin.WritePiece:output_type -> splitkv.v1.WritePieceResponse
+	74, // 89: splitkv.v1.Admin.VerifyPiece:output_type -> splitkv.v1.VerifyPieceResponse
+	75, // 90: splitkv.v1.Admin.LoadSection:output_type -> splitkv.v1.LoadSectionResponse
+	76, // 91: splitkv.v1.Admin.ProbeTarget:output_type -> splitkv.v1.ProbeTargetResponse
+	35, // 92: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	37, // 93: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	63, // [63:94] is the sub-list for method output_type
+	32, // [32:63] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -3178,6 +3188,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 	}
 	file_api_splitkv_v1_backup_proto_init()
 	file_api_splitkv_v1_kv_proto_init()
+	file_api_splitkv_v1_latency_proto_init()
 	file_api_splitkv_v1_restore_proto_init()
 	file_api_splitkv_v1_recovery_proto_init()
 	file_api_splitkv_v1_replication_proto_init()

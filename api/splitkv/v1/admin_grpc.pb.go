@@ -19,35 +19,37 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_InitCluster_FullMethodName    = "/splitkv.v1.Admin/InitCluster"
-	Admin_GetCluster_FullMethodName     = "/splitkv.v1.Admin/GetCluster"
-	Admin_GetNode_FullMethodName        = "/splitkv.v1.Admin/GetNode"
-	Admin_SetNodeState_FullMethodName   = "/splitkv.v1.Admin/SetNodeState"
-	Admin_SetAutomation_FullMethodName  = "/splitkv.v1.Admin/SetAutomation"
-	Admin_SetReplicas_FullMethodName    = "/splitkv.v1.Admin/SetReplicas"
-	Admin_SetArchive_FullMethodName     = "/splitkv.v1.Admin/SetArchive"
-	Admin_ListShards_FullMethodName     = "/splitkv.v1.Admin/ListShards"
-	Admin_SplitShard_FullMethodName     = "/splitkv.v1.Admin/SplitShard"
-	Admin_MergeShards_FullMethodName    = "/splitkv.v1.Admin/MergeShards"
-	Admin_KeepBoundaries_FullMethodName = "/splitkv.v1.Admin/KeepBoundaries"
-	Admin_GetSplit_FullMethodName       = "/splitkv.v1.Admin/GetSplit"
-	Admin_ListSplits_FullMethodName     = "/splitkv.v1.Admin/ListSplits"
-	Admin_ListEvents_FullMethodName     = "/splitkv.v1.Admin/ListEvents"
-	Admin_AbortSplit_FullMethodName     = "/splitkv.v1.Admin/AbortSplit"
-	Admin_SetCopyRate_FullMethodName    = "/splitkv.v1.Admin/SetCopyRate"
-	Admin_MoveShard_FullMethodName      = "/splitkv.v1.Admin/MoveShard"
-	Admin_TransferLeader_FullMethodName = "/splitkv.v1.Admin/TransferLeader"
-	Admin_VerifyShard_FullMethodName    = "/splitkv.v1.Admin/VerifyShard"
-	Admin_Scatter_FullMethodName        = "/splitkv.v1.Admin/Scatter"
-	Admin_ConfirmDisk_FullMethodName    = "/splitkv.v1.Admin/ConfirmDisk"
-	Admin_RecoverShards_FullMethodName  = "/splitkv.v1.Admin/RecoverShards"
-	Admin_ReadShard_FullMethodName      = "/splitkv.v1.Admin/ReadShard"
-	Admin_WritePiece_FullMethodName     = "/splitkv.v1.Admin/WritePiece"
-	Admin_VerifyPiece_FullMethodName    = "/splitkv.v1.Admin/VerifyPiece"
-	Admin_LoadSection_FullMethodName    = "/splitkv.v1.Admin/LoadSection"
-	Admin_ProbeTarget_FullMethodName    = "/splitkv.v1.Admin/ProbeTarget"
-	Admin_CaptureCluster_FullMethodName = "/splitkv.v1.Admin/CaptureCluster"
-	Admin_RetainCapture_FullMethodName  = "/splitkv.v1.Admin/RetainCapture"
+	Admin_InitCluster_FullMethodName       = "/splitkv.v1.Admin/InitCluster"
+	Admin_GetCluster_FullMethodName        = "/splitkv.v1.Admin/GetCluster"
+	Admin_GetNode_FullMethodName           = "/splitkv.v1.Admin/GetNode"
+	Admin_SetNodeState_FullMethodName      = "/splitkv.v1.Admin/SetNodeState"
+	Admin_SetAutomation_FullMethodName     = "/splitkv.v1.Admin/SetAutomation"
+	Admin_SetReplicas_FullMethodName       = "/splitkv.v1.Admin/SetReplicas"
+	Admin_SetArchive_FullMethodName        = "/splitkv.v1.Admin/SetArchive"
+	Admin_ListShards_FullMethodName        = "/splitkv.v1.Admin/ListShards"
+	Admin_SplitShard_FullMethodName        = "/splitkv.v1.Admin/SplitShard"
+	Admin_MergeShards_FullMethodName       = "/splitkv.v1.Admin/MergeShards"
+	Admin_KeepBoundaries_FullMethodName    = "/splitkv.v1.Admin/KeepBoundaries"
+	Admin_GetSplit_FullMethodName          = "/splitkv.v1.Admin/GetSplit"
+	Admin_ListSplits_FullMethodName        = "/splitkv.v1.Admin/ListSplits"
+	Admin_ListEvents_FullMethodName        = "/splitkv.v1.Admin/ListEvents"
+	Admin_ListSlowRequests_FullMethodName  = "/splitkv.v1.Admin/ListSlowRequests"
+	Admin_GetLatencyHistory_FullMethodName = "/splitkv.v1.Admin/GetLatencyHistory"
+	Admin_AbortSplit_FullMethodName        = "/splitkv.v1.Admin/AbortSplit"
+	Admin_SetCopyRate_FullMethodName       = "/splitkv.v1.Admin/SetCopyRate"
+	Admin_MoveShard_FullMethodName         = "/splitkv.v1.Admin/MoveShard"
+	Admin_TransferLeader_FullMethodName    = "/splitkv.v1.Admin/TransferLeader"
+	Admin_VerifyShard_FullMethodName       = "/splitkv.v1.Admin/VerifyShard"
+	Admin_Scatter_FullMethodName           = "/splitkv.v1.Admin/Scatter"
+	Admin_ConfirmDisk_FullMethodName       = "/splitkv.v1.Admin/ConfirmDisk"
+	Admin_RecoverShards_FullMethodName     = "/splitkv.v1.Admin/RecoverShards"
+	Admin_ReadShard_FullMethodName         = "/splitkv.v1.Admin/ReadShard"
+	Admin_WritePiece_FullMethodName        = "/splitkv.v1.Admin/WritePiece"
+	Admin_VerifyPiece_FullMethodName       = "/splitkv.v1.Admin/VerifyPiece"
+	Admin_LoadSection_FullMethodName       = "/splitkv.v1.Admin/LoadSection"
+	Admin_ProbeTarget_FullMethodName       = "/splitkv.v1.Admin/ProbeTarget"
+	Admin_CaptureCluster_FullMethodName    = "/splitkv.v1.Admin/CaptureCluster"
+	Admin_RetainCapture_FullMethodName     = "/splitkv.v1.Admin/RetainCapture"
 )
 
 // AdminClient is the client API for Admin service.
@@ -75,6 +77,9 @@ type AdminClient interface {
 	GetSplit(ctx context.Context, in *GetSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*ListSplitsResponse, error)
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
+	// ListSlowRequests and GetLatencyHistory cover the last 15 minutes, from the nodes' memory.
+	ListSlowRequests(ctx context.Context, in *ListSlowRequestsRequest, opts ...grpc.CallOption) (*ListSlowRequestsResponse, error)
+	GetLatencyHistory(ctx context.Context, in *GetLatencyHistoryRequest, opts ...grpc.CallOption) (*GetLatencyHistoryResponse, error)
 	AbortSplit(ctx context.Context, in *AbortSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	// SetCopyRate changes the pace of a running split's copy cut. It needs cluster version 2.
 	SetCopyRate(ctx context.Context, in *SetCopyRateRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
@@ -249,6 +254,26 @@ func (c *adminClient) ListEvents(ctx context.Context, in *ListEventsRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListEventsResponse)
 	err := c.cc.Invoke(ctx, Admin_ListEvents_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListSlowRequests(ctx context.Context, in *ListSlowRequestsRequest, opts ...grpc.CallOption) (*ListSlowRequestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSlowRequestsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListSlowRequests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetLatencyHistory(ctx context.Context, in *GetLatencyHistoryRequest, opts ...grpc.CallOption) (*GetLatencyHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLatencyHistoryResponse)
+	err := c.cc.Invoke(ctx, Admin_GetLatencyHistory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -457,6 +482,9 @@ type AdminServer interface {
 	GetSplit(context.Context, *GetSplitRequest) (*GetSplitResponse, error)
 	ListSplits(context.Context, *ListSplitsRequest) (*ListSplitsResponse, error)
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
+	// ListSlowRequests and GetLatencyHistory cover the last 15 minutes, from the nodes' memory.
+	ListSlowRequests(context.Context, *ListSlowRequestsRequest) (*ListSlowRequestsResponse, error)
+	GetLatencyHistory(context.Context, *GetLatencyHistoryRequest) (*GetLatencyHistoryResponse, error)
 	AbortSplit(context.Context, *AbortSplitRequest) (*GetSplitResponse, error)
 	// SetCopyRate changes the pace of a running split's copy cut. It needs cluster version 2.
 	SetCopyRate(context.Context, *SetCopyRateRequest) (*GetSplitResponse, error)
@@ -538,6 +566,12 @@ func (UnimplementedAdminServer) ListSplits(context.Context, *ListSplitsRequest) 
 }
 func (UnimplementedAdminServer) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListEvents not implemented")
+}
+func (UnimplementedAdminServer) ListSlowRequests(context.Context, *ListSlowRequestsRequest) (*ListSlowRequestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSlowRequests not implemented")
+}
+func (UnimplementedAdminServer) GetLatencyHistory(context.Context, *GetLatencyHistoryRequest) (*GetLatencyHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLatencyHistory not implemented")
 }
 func (UnimplementedAdminServer) AbortSplit(context.Context, *AbortSplitRequest) (*GetSplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbortSplit not implemented")
@@ -857,6 +891,42 @@ func _Admin_ListEvents_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListSlowRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSlowRequestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSlowRequests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSlowRequests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSlowRequests(ctx, req.(*ListSlowRequestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetLatencyHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLatencyHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetLatencyHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetLatencyHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetLatencyHistory(ctx, req.(*GetLatencyHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_AbortSplit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AbortSplitRequest)
 	if err := dec(in); err != nil {
@@ -1168,6 +1238,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListEvents",
 			Handler:    _Admin_ListEvents_Handler,
+		},
+		{
+			MethodName: "ListSlowRequests",
+			Handler:    _Admin_ListSlowRequests_Handler,
+		},
+		{
+			MethodName: "GetLatencyHistory",
+			Handler:    _Admin_GetLatencyHistory_Handler,
 		},
 		{
 			MethodName: "AbortSplit",

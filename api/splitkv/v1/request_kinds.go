@@ -2,6 +2,7 @@ package splitkvv1
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -154,6 +155,9 @@ var (
 
 // requestKinds has the most frequent kinds first.
 var requestKinds = []*RequestKind{KindTxn, KindGet, KindResolution, KindScan, KindLoad, KindGetRoutes, KindDeleteRange, KindRestoreStep}
+
+// ListRequestKinds returns every kind but KindNone, the most frequent first.
+func ListRequestKinds() []*RequestKind { return slices.Clone(requestKinds) }
 
 // Kind returns the kind of the request's operation.
 func (r *Request) Kind() *RequestKind {

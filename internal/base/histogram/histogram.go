@@ -50,3 +50,29 @@ func (d *Durations) Read() Reading {
 	reading.Count += d.counts[len(bounds)].Load()
 	return reading
 }
+
+// Accumulator joins consecutive observations of one bucket, so that they cost one update of the shared counters.
+type Accumulator struct {
+	target        *Durations
+	index         int
+	count, micros uint64
+}
+
+// Observe is target.Observe, but may take effect only at Flush.
+func (a *Accumulator) Observe(target *Durations, duration time.Duration, count int) {
+	index, _ := slices.BinarySearch(bounds[:], duration)
+	if target != a.target || index != a.index {
+		a.Flush()
+		a.target, a.index = target, index
+	}
+	a.count, a.micros = a.count+uint64(count), a.micros+uint64(max(0, duration).Microseconds())*uint64(count)
+}
+
+// Flush completes the observations.
+func (a *Accumulator) Flush() {
+	if a.count > 0 {
+		a.target.counts[a.index].Add(a.count)
+		a.target.micros.Add(a.micros)
+		a.count, a.micros = 0, 0
+	}
+}

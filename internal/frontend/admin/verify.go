@@ -13,7 +13,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (
@@ -76,18 +75,12 @@ func (s *Service) collectVerifications(ctx context.Context, id uint64, nodeIDs [
 
 func (s *Service) fetchVerification(ctx context.Context, id uint64, nodeID ids.NodeID) (*pb.Verification, error) {
 	started := s.node.Load()
-	clusterID, selfID := started.Identity()
+	_, selfID := started.Identity()
 	if nodeID == selfID {
 		return started.GetVerification(id).CloneVT(), nil
 	}
-	channel, err := s.options.Dial(started.Directory().GetAddress(nodeID))
-	if err != nil {
-		return nil, err
-	}
-	defer channel.Close()
-	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
-	defer cancel()
-	ctx = rpc.WithExpectedIdentity(ctx, rpc.Identity{ClusterID: clusterID, NodeID: nodeID})
-	response, err := pb.NewAdminClient(channel).GetNode(ctx, &pb.GetNodeRequest{VerificationId: id})
+	response, err := callNode(ctx, s, nodeID, func(ctx context.Context, remote pb.AdminClient) (*pb.GetNodeResponse, error) {
+		return remote.GetNode(ctx, &pb.GetNodeRequest{VerificationId: id})
+	})
 	return response.GetVerification(), err
 }

@@ -39,6 +39,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	stats := started.Stats()
 	collectRequests(out, stats)
+	started.VisitLatencyHistograms(out.emitOperation)
 	collectReplicas(out, stats, started.GetLoad(), len(started.ListUnavailable()))
 	collectStorage(out, stats)
 	collectTransactions(out, started.GetTxnStats())
@@ -71,7 +72,7 @@ func (c collector) collectConnections(out emitter) {
 	out.emitCounter("evicted_connections_total", "Connections closed to free descriptors or memory.",
 		float64(stats.EvictedConnectionCount))
 	out.emitCounter("refused_connections_total", "Failed TLS and frame handshakes.", float64(stats.RefusedConnectionCount))
-	out.emitCounter("denied_calls_total", "Calls and requests that the caller's role forbids.", float64(stats.DeniedCallCount))
+	out.emitCounter("denied_calls_total", "Calls and requests that the caller's role or prefixes forbid.", float64(stats.DeniedCallCount))
 	out.emitHistogram("request_duration_seconds", "Time from reading a client's request to having every response of its batch.",
 		stats.RequestDurations)
 	for _, lane := range c.Transport.Stats() {

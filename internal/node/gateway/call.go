@@ -199,6 +199,7 @@ func (c *call) checkSlowNode() {
 
 // fail ends a call that no leader answered, with the best known routes.
 func (c *call) fail(outcome pb.Outcome, failure *pb.Failure) {
+	c.recordFailureIfSlow(failure)
 	if route := c.findRoute(); route != nil && c.Generation != 0 {
 		c.routes = c.gateway.listRoutes(&routeLists{}, route, c)
 	}

@@ -154,8 +154,12 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	f.recordReplyLocked(pending.node, reply)
 	peer := f.peers[pending.node]
 	peer.probes.roundTrip = min(peer.probes.roundTrip, peer.replyTime-pending.time)
+	replyTime := peer.replyTime
 	f.mu.Unlock()
 
+	if len(calls) > 0 && calls[0] != nil {
+		calls[0].(*call).recordIfSlow(reply.Responses[0].Failure, pending.node, pending.time, replyTime)
+	}
 	if pending.onResult != nil {
 		pending.onResult(reply.Result)
 	} else {

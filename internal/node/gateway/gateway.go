@@ -22,6 +22,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/node/transactions"
@@ -58,6 +59,7 @@ type Options struct {
 	Queues *budget.Pool
 	// Rejections counts the requests that get no credit.
 	Rejections *atomic.Int64
+	Latency    *latency.Recorder
 	// GetReplica returns nil if the shard has no replica running here.
 	GetReplica func(ids.ShardID) *replica.Replica
 	// HasSplit reports whether the shard is known here to have cut over.

@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/node/fanin"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -48,6 +49,7 @@ func newFixture(t *testing.T) *fixture {
 	process := f.NewProcess("node")
 	f.Gateway = New(Options{
 		FanIn:   fanin.NewMeter(fanin.Config{}, 9, func() []*pb.Node { return nil }),
+		Latency: latency.NewRecorder(0, process.Now),
 		Runtime: process, Self: 9, Rejections: new(atomic.Int64), Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
 		GetReplica:    func(ids.ShardID) *replica.Replica { return nil },
 		HasSplit:      func(ids.ShardID) bool { return false },

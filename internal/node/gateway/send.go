@@ -204,6 +204,7 @@ func (g *Gateway) refuseCalls(refusals []refusal) {
 		if c := refused.Item.(*call); g.hasUnavailableLeader(c.findRoute().GetShard().ShardID()) {
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noProgress)
 		} else {
+			c.recordFailureIfSlow(refused.Failure)
 			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: refused.Failure})
 		}
 	}

@@ -58,6 +58,7 @@ func (l *leader) reject(failure *pb.Failure, calls ...Call) {
 	if l.countRejections(len(calls)); failure == stalled {
 		failure = l.describeStall()
 	}
+	l.recordFailure(calls, failure, false)
 	for _, call := range calls {
 		call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
 	}

@@ -40,6 +40,7 @@ func (r *Replica) AcceptsFollowerReads() bool {
 
 // SubmitToFollower takes ownership of calls, for each of which readspread.IsFollowerRead holds.
 func (r *Replica) SubmitToFollower(calls []Call) {
+	submitted := newSubmittedCalls(calls, r.shared.Runtime.Elapsed())
 	r.queue.Post(func() {
 		f := r.getFollowerReads()
 		if f == nil {
@@ -47,8 +48,8 @@ func (r *Replica) SubmitToFollower(calls []Call) {
 			return
 		}
 		f.Waiting.Update()
-		for _, call := range calls {
-			if f.Waiting.Push(call) != nil {
+		for index := range submitted {
+			if call := &submitted[index]; f.Waiting.Push(call) != nil {
 				call.Reroute()
 			}
 		}
@@ -90,6 +91,7 @@ func (f *followerReads) advanceRounds() {
 	}
 	f.updateQueues()
 	for round := f.PopApplied(r.applied.Entry.Index); round != nil; round = f.PopApplied(r.applied.Entry.Index) {
+		recordRoundWait(round, now)
 		for _, call := range round.Calls {
 			if f.classes[getReadClass(call)].queue.GetDelay(now)-(now-round.Start) > maxFollowerQueueDelay || f.pushConfirmed(call) != nil {
 				call.Reroute()

@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -45,6 +46,7 @@ type Shared struct {
 	LifeCycle LifeCycle
 	Versions  *versioncache.Cache
 	Counters  Counters
+	Latency   *latency.Recorder
 
 	Budget         *budget.Budget
 	ReadSchedulers ReadSchedulers

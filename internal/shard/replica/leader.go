@@ -126,7 +126,7 @@ func (l *leader) admit(calls []submittedCall) {
 		l.load.countArrival(call, int(call.cost))
 		switch {
 		case call.write == nil:
-			l.reads.admit(call.Call)
+			l.reads.admit(call)
 		case diskFailure != nil && (!call.onlyDeletes || !canDelete):
 			l.reject(diskFailure, call)
 		case !l.clockGate.holdWrite(call):

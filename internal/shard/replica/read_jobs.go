@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/reads"
 	"github.com/finchline/splitkv/internal/shard/txntable"
@@ -27,6 +28,7 @@ const (
 )
 
 const (
+	maxStepCallCount = 128
 	// maxJobBytes bounds the keys of one job to a few hundred.
 	maxJobBytes = 16 << 10
 	// A response is charged once its size is known. Until then its task holds up to
@@ -44,7 +46,7 @@ const (
 // A job takes up to jobCallCounts reads, and serves up to stepCallCounts before another shard's turn.
 var (
 	jobCallCounts  = [readClassCount]int{128, 4}
-	stepCallCounts = [readClassCount]int{128, 1}
+	stepCallCounts = [readClassCount]int{maxStepCallCount, 1}
 )
 
 // ReadSchedulers run the reads of all of a node's shards.
@@ -86,6 +88,7 @@ type confirmedReads struct {
 // readJob serves reads off the Raft queue.
 type readJob struct {
 	replica *Replica
+	shard   *pb.Shard
 	store   *storage.Store
 	txns    *txntable.Applied
 	reader  kv.Reader
@@ -162,7 +165,7 @@ func (e *readExecutor) startJob(calls []Call, now ids.Timestamp) {
 	class := getReadClass(calls[0])
 	r, reads := e.replica, &e.classes[class]
 	job := &readJob{
-		replica: r, class: class, mayPin: e.mayPin,
+		replica: r, shard: r.applied.Shard, class: class, mayPin: e.mayPin,
 		store: r.applied.store, txns: r.applied.txns, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now},
 	}
 	job.reader.LatestExpiry = r.applied.LatestExpiry
@@ -208,7 +211,9 @@ func (j *readJob) serveCalls(calls []Call) {
 		return r.shared.Engine.Pins.Add(snapshot, j.reader.Range)
 	}
 	j.reader.OnSkippedRows = j.recordSkippedRows
-	now, servedCount := r.shared.Runtime.Elapsed(), int64(0)
+	now, served := r.shared.Runtime.Elapsed(), calls[:0]
+	// A call belongs to its caller again once it has been answered.
+	servedKeys := make([][]byte, 0, maxStepCallCount)
 	for _, call := range calls {
 		if now > call.GetDeadline().GetExpiry() {
 			j.expired = append(j.expired, call)
@@ -222,9 +227,9 @@ func (j *readJob) serveCalls(calls []Call) {
 		case j.needsLeader || !j.mayPin && response.GetFailure().IsLocked():
 			j.due, j.needsLeader = append(j.due, call), false
 		case err == nil:
-			servedCount++
+			served, servedKeys = append(served, call), append(servedKeys, call.GetFirstKey())
 			j.countResponse(response)
-			response.SpreadReads = j.isBusy && servedCount == 1
+			response.SpreadReads = j.isBusy && len(served) == 1
 			call.Respond(response)
 		case errors.Is(err, kv.ErrExpiryPending):
 			j.due = append(j.due, call)
@@ -235,7 +240,9 @@ func (j *readJob) serveCalls(calls []Call) {
 		r.shared.Budget.PaceAllocation(j.reader.CopiedBytes)
 		j.reader.CopiedBytes = 0
 	}
-	r.shared.Counters.Reads.Add(servedCount)
+	r.shared.Counters.Reads.Add(int64(len(served)))
+	end := r.shared.Runtime.Elapsed()
+	r.recordServed(j.shard, served, func(index int) []byte { return servedKeys[index] }, latency.Stages{latency.Reading: end - now}, end)
 }
 
 // recordSkippedRows passes a follower's scan of many expired rows on to the leader, which alone can purge them.

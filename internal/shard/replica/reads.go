@@ -46,6 +46,7 @@ func (p *readPipeline) advanceRounds() {
 	p.updateQueues()
 	for round := p.PopApplied(applied.Entry.Index); round != nil; round = p.PopApplied(applied.Entry.Index) {
 		l.replica.flowSignals.readRoundDuration.addSample(l.now - round.Start)
+		recordRoundWait(round, l.now)
 		for _, call := range round.Calls {
 			if failure := p.pushConfirmed(call); failure != nil {
 				l.reject(failure, call)
@@ -53,6 +54,9 @@ func (p *readPipeline) advanceRounds() {
 		}
 	}
 	for len(p.due) > 0 && p.due[0].minIndex <= applied.Entry.Index {
+		for _, call := range p.due[0].calls {
+			call.(*submittedCall).confirmationWait += l.now - p.due[0].time
+		}
 		p.startJob(p.due[0].calls, 0)
 		p.due = p.due[1:]
 	}

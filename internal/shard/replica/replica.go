@@ -21,6 +21,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/leadership"
@@ -50,6 +51,7 @@ type Replica struct {
 	isLogHeld atomic.Bool
 	// followerBackoffEnd is the monotonic time until which a follower leaves all reads to the leader.
 	followerBackoffEnd atomic.Int64
+	latencyMeter       latency.ShardMeter
 	// unservedTicks counts the calls of Tick since the Raft queue last ran one.
 	unservedTicks atomic.Int32
 	// watchTicks is how much longer a quiescent follower watches its leader's node.
@@ -169,7 +171,7 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 
 // Submit takes ownership of calls.
 func (r *Replica) Submit(calls []Call) {
-	submitted := newSubmittedCalls(calls)
+	submitted := newSubmittedCalls(calls, r.shared.Runtime.Elapsed())
 	r.postToLeader(func(l *leader) { l.admit(submitted) }, func() { reroute(calls) })
 }
 

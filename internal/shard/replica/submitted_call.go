@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"time"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -12,6 +15,7 @@ import (
 // while the request is in its core's cache, where the Raft queue would miss four times.
 type submittedCall struct {
 	Call
+	callTimes
 	deadline admission.Deadline
 	// write is nil for a read.
 	write     *kv.PreparedWrite
@@ -25,6 +29,7 @@ type submittedCall struct {
 	// cost is zero for a scan, whose cost only the leader can estimate.
 	cost                                         int32
 	isInDoubt, setsTTL, readsRecord, onlyDeletes bool
+	operation                                    latency.Operation
 }
 
 func (c *submittedCall) GetDeadline() admission.Deadline { return c.deadline }
@@ -33,11 +38,13 @@ func (c *submittedCall) GetSize() int { return int(c.size) }
 
 func (c *submittedCall) GetWrite() *kv.PreparedWrite { return c.write }
 
-func newSubmittedCalls(calls []Call) []submittedCall {
+func newSubmittedCalls(calls []Call, now time.Duration) []submittedCall {
 	prepareWrites(calls)
 	submitted := make([]submittedCall, len(calls))
+	txnOperation := latency.GetOperation(pb.KindTxn)
 	for index, call := range calls {
 		c := &submitted[index]
+		c.deadline, c.size, c.submitTime, c.operation = call.GetDeadline(), int32(call.GetSize()), now, txnOperation
 		switch c.Call, c.write = call, call.GetWrite(); {
 		case c.write.IsFlat():
 			c.describeWrite(c.write.SummarizeWork())
@@ -46,12 +53,15 @@ func newSubmittedCalls(calls []Call) []submittedCall {
 		case !call.Request().Kind().ReadsRange:
 			c.cost = int32(signals.GetRequestCost(call.Request(), 0))
 		}
+		if !c.write.IsFlat() {
+			c.operation = latency.GetOperation(call.Request().Kind())
+		}
 	}
 	return submitted
 }
 
 func (c *submittedCall) describeWrite(work pb.WorkSummary) {
-	c.deadline, c.size, c.cost = c.Call.GetDeadline(), int32(c.Call.GetSize()), int32(signals.GetWriteCost(work))
+	c.cost = int32(signals.GetWriteCost(work))
 	c.sentTime, c.setsTTL, c.readsRecord, c.onlyDeletes = c.write.GetSentTime(), work.SetsTTL, work.ReadsRecord, work.OnlyDeletes
 	_, _, c.isInDoubt = c.write.GetAttempt()
 	c.inherited = c.GetConfirmation()

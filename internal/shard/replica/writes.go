@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -127,6 +128,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 	source, expectedBytes := &pacedSource{paceAllocation: r.shared.Budget.PaceAllocation}, w.lastFetchBytes
 	fetchRows := func() {
 		source.paceAllocation(expectedBytes) // The fetch holds no rows yet.
+		start := r.shared.Runtime.Elapsed()
 		snapshot, err := store.Snapshot()
 		if err == nil {
 			source.RowSource = snapshot
@@ -134,6 +136,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 			snapshot.Close()
 		}
 		r.shared.Runtime.HitFailpoint("fetch.after")
+		f.Duration = r.shared.Runtime.Elapsed() - start
 		r.queue.Post(func() {
 			w.lastFetchBytes = source.copiedBytes
 			onFetched()
@@ -202,12 +205,18 @@ func (w *writePipeline) respondCommitted() {
 		l.load.recordCommit(committed.Time-committed.Arrival, l.now-committed.Time)
 		l.replica.flowSignals.commitDuration.addSample(l.now - committed.Time)
 		w.queue.Execution.CountFinished(len(committed.Calls))
-		if len(committed.Calls) < minHandoffCalls {
-			respondEvaluated(committed, &l.shared.Counters)
+		if shard, now := l.replica.applied.Shard, l.now; len(committed.Calls) < minHandoffCalls {
+			l.replica.finishEntry(committed, shard, now)
 		} else {
-			l.shared.Runtime.Go(func() { respondEvaluated(committed, &l.shared.Counters) })
+			l.shared.Runtime.Go(func() { l.replica.finishEntry(committed, shard, now) })
 		}
 	}
+}
+
+func (r *Replica) finishEntry(committed *writepipeline.Proposal[Call], shard *pb.Shard, commitTime time.Duration) {
+	r.recordServed(shard, committed.Calls, func(index int) []byte { return committed.Calls[index].GetFirstKey() },
+		latency.Stages{latency.Reading: committed.FetchDuration, latency.Replication: commitTime - committed.Time}, commitTime)
+	respondEvaluated(committed, &r.shared.Counters)
 }
 
 func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counters) {
@@ -243,7 +252,10 @@ func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counter
 	counters.Conflicts.Add(conflictCount)
 }
 
-func respondUnknown(calls []Call, failure *pb.Failure) {
+func (w *writePipeline) respondUnknown(calls []Call, failure *pb.Failure) {
+	if len(calls) > 0 {
+		w.leader.recordFailure(calls, failure, true)
+	}
 	for _, call := range calls {
 		call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: failure})
 	}
@@ -255,7 +267,7 @@ func (w *writePipeline) expire() {
 	w.queue.Requeue(w.RemoveFetched(l.now))
 	l.rejectExcess(admission.ExpiredFailure, w.queue.RemoveExpired(l.now)...)
 	if abandoned := w.AbandonProposed(l.now - callTimeout); len(abandoned) > 0 {
-		respondUnknown(abandoned, l.describeStall())
+		w.respondUnknown(abandoned, l.describeStall())
 	}
 }
 
@@ -279,5 +291,5 @@ func (w *writePipeline) close() {
 	w.versions.Close()
 	w.account.Close()
 	w.rerouteUnevaluated()
-	respondUnknown(w.AbandonProposed(math.MaxInt64), leadershipLost)
+	w.respondUnknown(w.AbandonProposed(math.MaxInt64), leadershipLost)
 }

@@ -47,6 +47,8 @@ type Fetch[C any] struct {
 	Expired  [][]byte
 	// Due has, in place of those, the watched records whose expiries are to be logged.
 	Due kv.DueRecords
+	// Duration is how long the task took.
+	Duration time.Duration
 
 	// startIndex was applied before the fetch started. The evaluator keeps every
 	// later effect until the fetch has been evaluated.

@@ -74,6 +74,8 @@ type Proposal[C any] struct {
 	EntryBytes int
 	// Arrival is when the oldest call was admitted, and Time when it was evaluated.
 	Arrival, Time time.Duration
+	// FetchDuration is the longest Fetch.Duration of the calls.
+	FetchDuration time.Duration
 	index         ids.Index
 	// windowBytes is what awaited commit when it was proposed, itself included.
 	windowBytes int
@@ -177,6 +179,9 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]kv.Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
+		if len(f.Calls) > 0 {
+			next.FetchDuration = max(next.FetchDuration, f.Duration)
+		}
 		count := 0
 		for ; err == nil && count < len(f.Writes) && hasRoom(len(next.Calls)+count); count++ {
 			if count%kv.MaxPrefetchCount == 0 {

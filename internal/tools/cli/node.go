@@ -24,6 +24,7 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 	command.AddCommand(
 		newNodeStartCommand(),
 		newNodeStatusCommand(options),
+		newSlowRequestsCommand(options),
 		newNodeStateCommand(options, "drain", "Move every replica off a node", pb.Node_STATE_DRAINING),
 		newNodeStateCommand(options, "undrain", "Let a drained node hold replicas again", pb.Node_STATE_ACTIVE),
 		newNodeStateCommand(options, "remove", "Drain a node, live or dead, and retire its ID permanently",
