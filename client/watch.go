@@ -115,7 +115,7 @@ type watch struct {
 // runStreams returns nil once the caller has stopped the iteration.
 func (w *watch) runStreams(ctx context.Context) error {
 	for address := ""; ; w.backoff = min(2*w.backoff, maxWatchBackoff) {
-		address = w.client.selectWatchAddress(address)
+		address = w.client.watchChannels.selectAddress(w.client.dispatcher.listAddresses(), address)
 		failure := status.Convert(w.runStream(ctx, address))
 		switch failure.Code() {
 		case codes.OK:
@@ -181,15 +181,14 @@ type changesDecoder struct {
 
 // decodeChanges returns a cursor that aliases encoded.
 func (d *changesDecoder) decodeChanges(encoded []byte) (changes Changes, cursor []byte, _ error) {
-	const eventsField = 1
 	eventCount := 0
 	for field := range rpc.ListFields(encoded) {
-		if field.Number == eventsField {
+		if field.Number == pb.WatchEventsField {
 			eventCount++
 		}
 	}
 	changes.Events = make([]Event, 0, eventCount)
-	err := rpc.DecodeRepeatedField(&d.response, encoded, eventsField, func(content []byte) error {
+	err := rpc.DecodeRepeatedField(&d.response, encoded, pb.WatchEventsField, func(content []byte) error {
 		d.event, d.record = pb.WatchEvent{Record: &d.record}, pb.Record{}
 		err := d.event.UnmarshalVTUnsafe(content)
 		changes.Events = append(changes.Events, Event{d.event.Kind, convertRecord(&d.record), string(d.event.RangeEnd)})

@@ -14,10 +14,16 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
+// watchesPerSelection consecutive watches use one node, and so share its messages.
+const watchesPerSelection = 1024
+
 // watchChannels shares one call of WatchMany for each node among a client's watches. A channel is open while a watch uses it.
 type watchChannels struct {
 	mutex     sync.Mutex
 	byAddress map[string]*watchChannel
+	// The next remainingCount watches go to address.
+	address        string
+	remainingCount int
 }
 
 type watchChannel struct {
@@ -120,7 +126,12 @@ func (c *watchChannel) runCall(ctx context.Context, tlsConfig *tls.Config) error
 func (c *watchChannel) deliverUpdates(updates []*pb.WatchUpdate) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	var lastResponse []byte
 	for _, update := range updates {
+		if len(update.Response) == 0 {
+			update.Response = lastResponse
+		}
+		lastResponse = update.Response
 		if receiver := c.watches[update.WatchId]; receiver != nil && !offerUpdate(receiver, update) {
 			return fmt.Errorf("watch %d has over %d unacknowledged responses", update.WatchId, pb.MaxUnacknowledgedWatchResponses)
 		}
@@ -156,11 +167,17 @@ func (c *watchChannel) runSender(ctx context.Context, stream pb.Watch_WatchManyC
 	}
 }
 
-// selectWatchAddress returns a random node that the client knows, other than failed if it can.
-func (c *Client) selectWatchAddress(failed string) string {
-	addresses := c.dispatcher.listAddresses()
-	if others := slices.DeleteFunc(addresses, func(address string) bool { return address == failed }); len(others) > 0 {
-		return others[rand.N(len(others))]
+// selectAddress returns a random one of addresses, which it changes, other than failed if it can.
+func (p *watchChannels) selectAddress(addresses []string, failed string) string {
+	others := slices.DeleteFunc(addresses, func(address string) bool { return address == failed })
+	if len(others) == 0 {
+		return failed
 	}
-	return failed
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.remainingCount == 0 || !slices.Contains(others, p.address) {
+		p.address, p.remainingCount = others[rand.N(len(others))], watchesPerSelection
+	}
+	p.remainingCount--
+	return p.address
 }

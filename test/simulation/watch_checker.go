@@ -31,7 +31,8 @@ func (m *monitor) listChanges(within keys.Range) map[string][]loggedChange {
 			}
 			command, err := statemachine.DecodeCommand(&raftpb.Entry{Term: &logged.Term, Type: new(raftpb.EntryType(logged.Type)), Data: logged.Data})
 			m.cluster.requireNoError(err, "decode entry")
-			events, err := command.Entry.AppendEvents(nil, within)
+			var events []*pb.WatchEvent
+			err = command.Entry.VisitEvents(within, func(event *pb.WatchEvent) { events = append(events, event.CloneVT()) })
 			m.cluster.requireNoError(err, "decode events")
 			for _, event := range divideEvents(events) {
 				partition := string(keys.Partition(event.Record.Key))

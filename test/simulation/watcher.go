@@ -97,7 +97,9 @@ func (w *Watcher) startSilenceTimer() (step int) {
 
 func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 	c, step := w.cluster, w.stepCount
-	opened.Next(func(response *pb.WatchResponse, err error) {
+	receiver := &watch.Receiver{Deliver: func(results []watch.Result) {
+		response := &pb.WatchResponse{}
+		err := cmp.Or(results[0].Err, response.UnmarshalVT(results[0].Response))
 		c.After(c.DrawDuration(minLinkDelay, maxLinkDelay), func() {
 			if w.stepCount != step || process.isDead {
 				return
@@ -116,7 +118,8 @@ func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 				})
 			})
 		})
-	})
+	}}
+	receiver.RequestResults(opened)
 }
 
 func (w *Watcher) recordResponse(response *pb.WatchResponse) {

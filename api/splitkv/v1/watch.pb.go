@@ -397,7 +397,7 @@ func (x *WatchBatch) GetUpdates() []*WatchUpdate {
 type WatchUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	WatchId uint64                 `protobuf:"varint,1,opt,name=watch_id,json=watchId,proto3" json:"watch_id,omitempty"`
-	// An encoded WatchResponse.
+	// An encoded WatchResponse. If it is empty, the last one before it in the batch applies.
 	Response []byte `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	// Unless it is zero, the caller must acknowledge it. A watch pauses, and delays no
 	// other, once 128 responses or 4 MiB have followed the last acknowledged update.

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node/watch"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // watchService implements the Watch service on top of Options.OpenWatch.
@@ -29,20 +31,17 @@ func (w *watchService) Watch(request *pb.WatchRequest, stream pb.Watch_WatchServ
 	defer cancel()
 	defer context.AfterFunc(w.server.draining, cancel)()
 
-	type result struct {
-		response *pb.WatchResponse
-		err      error
-	}
-	caller, results := getCaller(ctx), make(chan result, 1)
+	caller, results := getCaller(ctx), make(chan watch.Result, 1)
+	receiver := &watch.Receiver{Deliver: func(delivered []watch.Result) { results <- delivered[0] }}
 	for waitForResponseRoom(ctx, caller.connection) {
-		watcher.Next(func(response *pb.WatchResponse, err error) { results <- result{response, err} })
+		receiver.RequestResults(watcher)
 		select {
 		case next := <-results:
-			if next.err != nil {
-				return next.err
+			if next.Err != nil {
+				return next.Err
 			}
 			caller.lastUse.Store(int64(time.Since(caller.set.start)))
-			if err := (grpcBatchConn{stream, caller}).Send(next.response); err != nil {
+			if err := (grpcBatchConn{stream, caller}).Send(encodedWatchResponse{encoded: next.Response}); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -57,4 +56,16 @@ func waitForResponseRoom(ctx context.Context, caller *connection) bool {
 		time.Sleep(roomPollInterval)
 	}
 	return ctx.Err() == nil
+}
+
+// encodedWatchResponse is an rpc.Message that can only be sent.
+type encodedWatchResponse struct {
+	rpc.Message
+	encoded []byte
+}
+
+func (r encodedWatchResponse) SizeVT() int { return len(r.encoded) }
+
+func (r encodedWatchResponse) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer[len(buffer)-len(r.encoded):], r.encoded), nil
 }

@@ -1,11 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,37 +21,33 @@ const (
 	// sharedWatchBytes is the memory of a watch beside its request and its events.
 	sharedWatchBytes = 2 << 10
 	// maxWatchBatchBytes bounds a batch of several updates.
-	maxWatchBatchBytes   = 64 << 10
+	maxWatchBatchBytes   = 256 << 10
 	minWatchResponseCost = pb.MaxUnacknowledgedWatchBytes / pb.MaxUnacknowledgedWatchResponses
 )
 
 // watchMultiplexer serves one call of WatchMany. The handler's goroutine owns all but results.
 type watchMultiplexer struct {
-	server  *Server
-	conn    grpcBatchConn
-	watches map[uint64]*sharedWatch
+	server   *Server
+	conn     grpcBatchConn
+	watches  map[uint64]*sharedWatch
+	receiver watch.Receiver
+	// spareResults and updates are reused.
+	spareResults []watch.Result
+	updates      []*pb.WatchUpdate
 
 	wakeup chan struct{}
 	mutex  sync.Mutex
 	// results has at most one element for each watch.
-	results []watchResult
+	results []watch.Result
 }
 
 type sharedWatch struct {
 	*watch.Watcher
-	id          uint64
 	memoryBytes int
-	addResult   func(*pb.WatchResponse, error)
 	// unreportedCost is the part of unacknowledgedCost that no update has stated.
 	unacknowledgedCost, unreportedCost int
-	// isPaused means that the watch has neither a call of Next nor a result outstanding.
+	// isPaused means that the watch has neither a request nor a result outstanding.
 	isPaused bool
-}
-
-type watchResult struct {
-	watch    *sharedWatch
-	response *pb.WatchResponse
-	err      error
 }
 
 func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
@@ -62,6 +58,7 @@ func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
 	defer cancel()
 	defer context.AfterFunc(w.server.draining, cancel)()
 	m := &watchMultiplexer{server: w.server, conn: grpcBatchConn{stream, getCaller(ctx)}, watches: map[uint64]*sharedWatch{}, wakeup: make(chan struct{}, 1)}
+	m.receiver.Deliver = m.addResults
 	defer m.closeAll()
 	commands, receiveErrors := make(chan *pb.WatchCommand), make(chan error, 1)
 	go func() { receiveErrors <- receiveWatchCommands(ctx, stream, commands) }()
@@ -103,21 +100,26 @@ func (m *watchMultiplexer) applyCommand(command *pb.WatchCommand) error {
 		return status.Errorf(codes.InvalidArgument, "watch_id %d is in use", command.WatchId)
 	case command.Open != nil:
 		if err := m.openWatch(command.WatchId, command.Open.CloneVT()); err != nil { // The copy does not retain the command.
-			return m.conn.Send(&pb.WatchBatch{Updates: []*pb.WatchUpdate{newErrorUpdate(command.WatchId, err)}})
+			update := &pb.WatchUpdate{WatchId: command.WatchId}
+			setWatchError(update, err)
+			return m.conn.Send(&pb.WatchBatch{Updates: []*pb.WatchUpdate{update}})
 		}
 	case w == nil: // It has ended with an error.
 	case command.AcknowledgedCost > 0:
 		w.unacknowledgedCost = max(w.unacknowledgedCost-int(command.AcknowledgedCost), w.unreportedCost)
-		w.resumeIfAcknowledged()
+		if w.isPaused && w.unacknowledgedCost < pb.MaxUnacknowledgedWatchBytes {
+			w.isPaused = false
+			m.receiver.RequestResults(w.Watcher)
+		}
 	default:
 		m.closeWatch(w)
 	}
 	return nil
 }
 
-func newErrorUpdate(id uint64, err error) *pb.WatchUpdate {
+func setWatchError(update *pb.WatchUpdate, err error) {
 	failure := status.Convert(err)
-	return &pb.WatchUpdate{WatchId: id, ErrorCode: uint32(failure.Code()), ErrorMessage: strings.ToValidUTF8(failure.Message(), "?")}
+	update.ErrorCode, update.ErrorMessage = uint32(failure.Code()), strings.ToValidUTF8(failure.Message(), "?")
 }
 
 func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error {
@@ -125,7 +127,7 @@ func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error 
 	if err != nil {
 		return err
 	}
-	w := &sharedWatch{Watcher: watcher, id: id, memoryBytes: sharedWatchBytes + request.SizeVT(), isPaused: true}
+	w := &sharedWatch{Watcher: watcher, memoryBytes: sharedWatchBytes + request.SizeVT()}
 	// The call's own charge covers one watch.
 	if len(m.watches) == 0 {
 		w.memoryBytes = 0
@@ -133,27 +135,21 @@ func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error 
 		watcher.Close()
 		return errTooManyStreams
 	}
-	w.addResult = func(response *pb.WatchResponse, err error) {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if m.results = append(m.results, watchResult{w, response, err}); len(m.results) == 1 {
-			m.wakeup <- struct{}{} // It has room: results are taken only after the previous signal.
-		}
-	}
-	m.watches[id] = w
-	w.resumeIfAcknowledged()
+	watcher.ID, m.watches[id] = id, w
+	m.receiver.RequestResults(watcher)
 	return nil
 }
 
-func (w *sharedWatch) resumeIfAcknowledged() {
-	if w.isPaused && w.unacknowledgedCost < pb.MaxUnacknowledgedWatchBytes {
-		w.isPaused = false
-		w.Next(w.addResult)
+func (m *watchMultiplexer) addResults(results []watch.Result) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.results = append(m.results, results...); len(m.results) == len(results) {
+		m.wakeup <- struct{}{} // It has room: results are taken only after the previous signal.
 	}
 }
 
 func (m *watchMultiplexer) closeWatch(w *sharedWatch) {
-	delete(m.watches, w.id)
+	delete(m.watches, w.ID)
 	m.conn.caller.streams.Add(-w.memoryBytes)
 	w.Close()
 }
@@ -168,7 +164,7 @@ func (m *watchMultiplexer) closeAll() {
 func (m *watchMultiplexer) sendResults(ctx context.Context) error {
 	m.mutex.Lock()
 	results, caller := m.results, m.conn.caller
-	m.results = make([]watchResult, 0, len(results))
+	m.results, m.spareResults = m.spareResults, results[:0]
 	m.mutex.Unlock()
 	for len(results) > 0 && waitForResponseRoom(ctx, caller.connection) {
 		caller.lastUse.Store(int64(time.Since(caller.set.start)))
@@ -176,47 +172,53 @@ func (m *watchMultiplexer) sendResults(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, result := range results[:count] {
-			result.watch.isPaused = m.watches[result.watch.id] == result.watch
-			result.watch.resumeIfAcknowledged()
-		}
 		clear(results[:count])
 		results = results[count:]
 	}
 	return nil
 }
 
-var watchResponseBuffers = sync.Pool{New: func() any { return new([2 * maxWatchBatchBytes]byte) }}
-
 // sendBatch sends the first count of results.
-func (m *watchMultiplexer) sendBatch(results []watchResult) (count int, _ error) {
-	buffer := watchResponseBuffers.Get().(*[2 * maxWatchBatchBytes]byte)
-	defer watchResponseBuffers.Put(buffer) // Send encodes the batch before it returns.
-	batch, free := &pb.WatchBatch{}, buffer[:0]
+func (m *watchMultiplexer) sendBatch(results []watch.Result) (count int, _ error) {
+	var lastResponse []byte
+	resumed, updateCount := make([]*watch.Watcher, 0, len(results)), 0
 	for byteCount := 0; count < len(results) && byteCount < maxWatchBatchBytes; count++ {
-		var update *pb.WatchUpdate
-		switch result := results[count]; {
-		case m.watches[result.watch.id] != result.watch:
+		result := results[count]
+		w := m.watches[result.WatcherID]
+		if w == nil || w.Watcher != result.Watcher {
 			continue
-		case result.err != nil:
-			m.closeWatch(result.watch)
-			update = newErrorUpdate(result.watch.id, result.err)
-		default:
-			size := result.response.SizeVT()
-			free = slices.Grow(free, size)[:size]
-			_, _ = result.response.MarshalToSizedBufferVT(free) // cannot fail
-			update, free = result.watch.chargeResponse(free), free[size:]
 		}
-		batch.Updates, byteCount = append(batch.Updates, update), byteCount+update.SizeVT()
+		if updateCount++; updateCount > len(m.updates) {
+			m.updates = append(m.updates, &pb.WatchUpdate{})
+		}
+		update := m.updates[updateCount-1]
+		if update.WatchId = result.WatcherID; result.Err != nil {
+			m.closeWatch(w)
+			setWatchError(update, result.Err)
+			byteCount += len(update.ErrorMessage)
+			continue
+		}
+		if update.Cost = w.chargeResponse(len(result.Response)); !bytes.Equal(result.Response, lastResponse) {
+			update.Response, lastResponse, byteCount = result.Response, result.Response, byteCount+len(result.Response)
+		}
+		if w.isPaused = w.unacknowledgedCost >= pb.MaxUnacknowledgedWatchBytes; !w.isPaused {
+			resumed = append(resumed, w.Watcher)
+		}
 	}
-	return count, m.conn.Send(batch)
+	err := m.conn.Send(&pb.WatchBatch{Updates: m.updates[:updateCount]}) // encodes the batch before it returns
+	for _, update := range m.updates[:updateCount] {
+		*update = pb.WatchUpdate{}
+	}
+	m.receiver.RequestResults(resumed...)
+	return count, err
 }
 
-func (w *sharedWatch) chargeResponse(encoded []byte) *pb.WatchUpdate {
-	update, cost := &pb.WatchUpdate{WatchId: w.id, Response: encoded}, max(len(encoded), minWatchResponseCost)
+// chargeResponse returns the cost that its update must state.
+func (w *sharedWatch) chargeResponse(byteCount int) (reportedCost uint32) {
+	cost := max(byteCount, minWatchResponseCost)
 	w.unacknowledgedCost += cost
 	if w.unreportedCost += cost; w.unreportedCost >= pb.MaxUnacknowledgedWatchBytes/2 {
-		update.Cost, w.unreportedCost = uint32(w.unreportedCost), 0
+		reportedCost, w.unreportedCost = uint32(w.unreportedCost), 0
 	}
-	return update
+	return reportedCost
 }

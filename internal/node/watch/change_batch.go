@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // changeBatch is a served reply, indexed so that each subscription finds its events without a look at the others.
@@ -15,33 +16,56 @@ type changeBatch struct {
 	*peerpb.WatchReply
 	covered   keys.Range
 	memberIDs []uint64
-	// byKey has the positions of the events in Events, sorted by their keys.
+	// events is in log order.
+	events []encodedEvent
+	// byKey has the indexes of events, sorted by their keys.
 	byKey []int
-	// rangeDeletes has the positions of those events, which byKey omits.
+	// rangeDeletes has the indexes of those events, which byKey omits.
 	rangeDeletes []int
 	// selectedEvents follow selectedPosition, unless its index is zero.
 	selectedPosition position
-	selectedEvents   []*pb.WatchEvent
+	selectedEvents   []byte
+	selectedIndexes  []int
 }
 
-func newChangeBatch(reply *peerpb.WatchReply) *changeBatch {
-	b := &changeBatch{WatchReply: reply, covered: keys.Range{Start: reply.Start, End: reply.End}, byKey: make([]int, 0, len(reply.Events))}
+// encodedEvent aliases a reply.
+type encodedEvent struct {
+	// field is the event as a field of a pb.WatchResponse.
+	field, key, rangeEnd []byte
+}
+
+// indexReply reports whether reply is well-formed. releaseReply must follow.
+func (b *changeBatch) indexReply(reply *peerpb.WatchReply) bool {
+	b.WatchReply, b.covered = reply, keys.Range{Start: reply.Start, End: reply.End}
 	for _, member := range reply.Shard.Replicas {
 		b.memberIDs = append(b.memberIDs, member.NodeId)
 	}
-	for index, event := range b.Events {
-		if event.Kind == pb.WatchEvent_KIND_DELETE_RANGE {
-			b.rangeDeletes = append(b.rangeDeletes, index)
-		} else {
-			b.byKey = append(b.byKey, index)
+	var record pb.Record
+	for rest := reply.Events; len(rest) > 0; record = (pb.Record{}) {
+		var field rpc.Field
+		length, event := field.Parse(rest), pb.WatchEvent{Record: &record}
+		if length < 0 || event.UnmarshalVTUnsafe(field.Content) != nil {
+			return false
 		}
+		if event.Kind == pb.WatchEvent_KIND_DELETE_RANGE {
+			b.rangeDeletes = append(b.rangeDeletes, len(b.events))
+		} else {
+			b.byKey = append(b.byKey, len(b.events))
+		}
+		b.events, rest = append(b.events, encodedEvent{rest[:length], record.Key, event.RangeEnd}), rest[length:]
 	}
-	slices.SortFunc(b.byKey, func(x, y int) int { return bytes.Compare(b.Events[x].Record.Key, b.Events[y].Record.Key) })
-	return b
+	slices.SortFunc(b.byKey, func(x, y int) int { return bytes.Compare(b.events[x].key, b.events[y].key) })
+	return len(b.events) == len(reply.EventIndexes)
 }
 
-// selectEvents returns the events that follow p, in log order. The result is shared, and has no spare capacity.
-func (b *changeBatch) selectEvents(p positions) []*pb.WatchEvent {
+// releaseReply keeps only the buffers.
+func (b *changeBatch) releaseReply() {
+	clear(b.events)
+	*b = changeBatch{events: b.events[:0], byKey: b.byKey[:0], selectedIndexes: b.selectedIndexes}
+}
+
+// selectEvents returns the encoded events that follow p, in log order. The result is shared, and has no spare capacity.
+func (b *changeBatch) selectEvents(p positions) []byte {
 	if len(p) > 1 || p[0].index == 0 {
 		return b.searchEvents(p)
 	}
@@ -51,31 +75,32 @@ func (b *changeBatch) selectEvents(p positions) []*pb.WatchEvent {
 	return b.selectedEvents
 }
 
-func (b *changeBatch) searchEvents(p positions) (events []*pb.WatchEvent) {
+func (b *changeBatch) searchEvents(p positions) []byte {
 	within := p.getRange()
-	first, _ := slices.BinarySearchFunc(b.byKey, within.Start, func(index int, key []byte) int { return bytes.Compare(b.Events[index].Record.Key, key) })
-	selected := append(make([]int, 0, 32), b.rangeDeletes...)
+	first, _ := slices.BinarySearchFunc(b.byKey, within.Start, func(index int, key []byte) int { return bytes.Compare(b.events[index].key, key) })
+	selected, byteCount := append(b.selectedIndexes[:0], b.rangeDeletes...), 0
 	for _, index := range b.byKey[first:] {
-		key := b.Events[index].Record.Key
-		if !within.Contains(key) {
+		event := &b.events[index]
+		if !within.Contains(event.key) {
 			break
 		}
-		if ids.Index(b.EventIndexes[index]) > p.findIndex(key) {
-			selected = append(selected, index)
+		if ids.Index(b.EventIndexes[index]) > p.findIndex(event.key) {
+			selected, byteCount = append(selected, index), byteCount+len(event.field)
 		}
 	}
 	slices.Sort(selected)
-	events = slices.Grow(events, len(selected))
+	b.selectedIndexes = selected
+	events := make([]byte, 0, byteCount)
 	for _, index := range selected {
-		event := b.Events[index]
-		if event.Kind != pb.WatchEvent_KIND_DELETE_RANGE {
-			events = append(events, event)
+		event := &b.events[index]
+		if _, isRangeDelete := slices.BinarySearch(b.rangeDeletes, index); !isRangeDelete {
+			events = append(events, event.field...)
 			continue
 		}
 		// Each position is clipped separately, because some may have passed the event.
-		for _, part := range p.intersect(event.Range()) {
+		for _, part := range p.intersect(keys.Range{Start: event.key, End: event.rangeEnd}) {
 			if ids.Index(b.EventIndexes[index]) > part.index {
-				events = append(events, pb.NewDeleteRangeEvent(part.Range))
+				events = pb.NewDeleteRangeEvent(part.Range).AppendToResponse(events)
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (p positions) getOldest() position {
 
 // findIndex returns the index of key, which p must contain.
 func (p positions) findIndex(key []byte) ids.Index {
-	return p[sort.Search(len(p), func(i int) bool { return bytes.Compare(p[i].Start, key) > 0 })-1].index
+	return p[sort.Search(len(p)-1, func(i int) bool { return bytes.Compare(p[i+1].Start, key) > 0 })].index
 }
 
 // intersect returns a copy of the part of p that lies in within.
@@ -77,9 +77,10 @@ func newCursorCodec(clusterID string, request *pb.WatchRequest) cursorCodec {
 	return cursorCodec{keys.Range{Start: request.Start, End: request.End}, crc32.ChecksumIEEE(scope)}
 }
 
-func (c cursorCodec) encode(p positions) []byte {
+// encode reuses the memory of buffer, which may be nil.
+func (c cursorCodec) encode(buffer []byte, p positions) []byte {
 	const positionsField = 1 // of statepb.WatchCursor
-	encoded := make([]byte, 0, 24)
+	encoded := buffer[:0]
 	for count, next := range p {
 		stored := statepb.WatchCursor_Position{Index: uint64(next.index), NodeIds: next.nodeIDs}
 		if count > 0 { // The request has the first.

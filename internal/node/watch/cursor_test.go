@@ -22,7 +22,7 @@ var testPositions = positions{
 
 func TestCursorIsValidOnlyForItsClusterAndRequest(t *testing.T) {
 	codec := newCursorCodec("a", testRequest)
-	encoded := codec.encode(testPositions)
+	encoded := codec.encode(nil, testPositions)
 	require.Equal(t, testPositions, codec.decode(encoded))
 	require.Nil(t, codec.decode(encoded[1:]))
 	require.Nil(t, newCursorCodec("b", testRequest).decode(encoded))
@@ -31,7 +31,7 @@ func TestCursorIsValidOnlyForItsClusterAndRequest(t *testing.T) {
 
 func FuzzDecodeCursor(f *testing.F) {
 	codec := newCursorCodec("a", testRequest)
-	encoded := codec.encode(testPositions)
+	encoded := codec.encode(nil, testPositions)
 	f.Add(encoded[:len(encoded)-crc32.Size])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded := codec.decode(binary.LittleEndian.AppendUint32(slices.Clip(payload), crc32.Update(codec.seed, crc32.IEEETable, payload)))

@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,15 +16,10 @@ import (
 )
 
 const (
-	// The queries of a feed that is current are apart, so that each reply serves many entries. A reply
-	// takes time for each subscription, so the interval grows with their number, within these bounds.
-	minFollowInterval, maxFollowInterval = 5 * time.Millisecond, 10 * time.Millisecond
-	followIntervalPerSubscription        = 10 * time.Microsecond
-	// A feed leaves a replica whose latest entry is over maxSourceLag old.
-	maxSourceLag = 2 * time.Second
-	// A query for the log's end that is unanswered after hedgeDelay also goes to the other replicas. Its
-	// source may be dead, cut off or removed from the shard, which until QueryTimeout looks like an idle shard.
-	hedgeDelay = 100 * time.Millisecond
+	// The queries of a feed that is current are apart, so that each reply serves many entries. The interval grows
+	// with the work of the last reply. Another node's replica may serve many feeds, and so is asked less often.
+	minLocalInterval, minRemoteInterval, maxFollowInterval = time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond
+	intervalPerResult, intervalPerRange                    = 20 * time.Microsecond, time.Microsecond
 	// maxNodeIDs bounds position.nodeIDs.
 	maxNodeIDs = 12
 )
@@ -41,16 +37,17 @@ type feed struct {
 	subscriptions []*subscription
 	// isSorted means that subscriptions is in key order, in which those of one range share their selection of events.
 	isSorted bool
-	// source is the node to ask first.
-	source ids.NodeID
+	// current has further subscriptions, if the feed follows the end of the log.
+	current cohortSet
+	source  source
 
 	// The query in flight is for the oldest position of first, and went to node at sendTime. subscriptions had earlierCount elements then.
-	query        *peerpb.WatchQuery
-	first        *subscription
-	node         ids.NodeID
-	sendTime     time.Duration
-	earlierCount int
-	cancelTimer  func()
+	query                    *peerpb.WatchQuery
+	first                    *subscription
+	node                     ids.NodeID
+	sendTime                 time.Duration
+	earlierCount             int
+	cancelTimer, cancelHedge func()
 	// hedgeIDs are those of the copies of query that went to other nodes.
 	hedgeIDs []uint64
 }
@@ -59,9 +56,25 @@ func (f *feed) removeDeparted() {
 	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool { return s.feed != f })
 }
 
+// releaseMembers moves up to maxCount members of current to subscriptions.
+func (f *feed) releaseMembers(maxCount int) {
+	for range maxCount {
+		s := f.current.removeLast()
+		if s == nil {
+			return
+		}
+		f.subscriptions, f.isSorted = append(f.subscriptions, s), false
+	}
+}
+
 func (f *feed) sendQuery() {
 	h := f.hub
-	if f.removeDeparted(); len(f.subscriptions) == 0 {
+	f.removeDeparted()
+	// One member stands for the others in the search for a source.
+	if !slices.ContainsFunc(f.subscriptions, func(s *subscription) bool { return s.positions.getOldest().index <= f.current.index }) {
+		f.releaseMembers(1)
+	}
+	if len(f.subscriptions) == 0 {
 		delete(h.feeds, f.feedKey)
 		return
 	}
@@ -86,31 +99,16 @@ func (f *feed) sendQuery() {
 			oldest.Range = oldest.Extend(s.positions.getRange())
 		}
 	}
+	if len(f.current.cohorts) > 0 {
+		oldest.Range = oldest.Extend(f.current.Range)
+	}
 	query.Start, query.End = oldest.Start, oldest.End
 	h.queries[query.Id], f.query, f.sendTime, f.earlierCount = sentQuery{f, f.node}, query, h.Runtime.Elapsed(), len(f.subscriptions)
 	failQuery := func() { h.ReceiveReply(&peerpb.WatchReply{Id: query.Id}) }
 	if f.cancelTimer = h.Runtime.After(h.QueryTimeout, failQuery); !h.SendQuery(f.node, query) {
 		failQuery()
 	} else if f.kind == peerpb.WatchQuery_KIND_FOLLOW {
-		h.postAfter(hedgeDelay, func() { f.hedgeQuery(query, oldest) })
-	}
-}
-
-// hedgeQuery sends query, if it is still in flight, to the other candidates for oldest.
-func (f *feed) hedgeQuery(query *peerpb.WatchQuery, oldest position) {
-	h := f.hub
-	if _, isInFlight := h.queries[query.Id]; !isInFlight {
-		return
-	}
-	oldest.Start = query.Key
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(f.listCandidates(oldest)))) {
-		if node == 0 || node == f.node {
-			continue
-		}
-		hedge := query.CloneVT()
-		if hedge.Id = h.Runtime.Uint64(); h.SendQuery(node, hedge) {
-			h.queries[hedge.Id], f.hedgeIDs = sentQuery{f, node}, append(f.hedgeIDs, hedge.Id)
-		}
+		f.cancelHedge = h.postAfter(f.source.getHedgeDelay(), func() { f.hedgeQuery(query, oldest) })
 	}
 }
 
@@ -122,19 +120,7 @@ func (f *feed) endQuery() {
 	delete(f.hub.queries, f.query.Id)
 	f.hedgeIDs = nil
 	f.cancelTimer()
-}
-
-// listCandidates returns the nodes that may have the entry after p, best first. It may repeat some, and include zeros.
-func (f *feed) listCandidates(p position) []ids.NodeID {
-	route, nodes := f.hub.Routes.Lookup(p.Start), []ids.NodeID{f.source, f.hub.Self}
-	members := route.GetShard().GetReplicas()
-	for offset := range members { // Different nodes begin with different members.
-		nodes = append(nodes, members[(int(f.hub.Self)+offset)%len(members)].NodeID())
-	}
-	for _, node := range p.nodeIDs {
-		nodes = append(nodes, ids.NodeID(node))
-	}
-	return nodes
+	f.cancelHedge()
 }
 
 func (f *feed) endSearchPass(oldest position) {
@@ -156,7 +142,9 @@ func (f *feed) rotateFirst() {
 
 func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 	h, now := f.hub, f.hub.Runtime.Elapsed()
-	isServed := reply.Status == peerpb.WatchReply_STATUS_SERVED
+	changes := &h.changes
+	defer changes.releaseReply()
+	isServed := reply.Status == peerpb.WatchReply_STATUS_SERVED && changes.indexReply(reply)
 	if !isServed && node != f.node {
 		return
 	}
@@ -165,17 +153,17 @@ func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 		f.sendQuery()
 		return
 	}
-	f.source, f.first.search = node, sourceSearch{}
-	f.applyReply(reply)
+	if f.source.setNode(node, now); f.kind == peerpb.WatchQuery_KIND_FOLLOW {
+		f.source.recordQueryDuration(now - f.sendTime)
+	}
+	f.first.search, h.resultCount = sourceSearch{}, 0
+	f.applyReply(changes, now)
 	if f.removeDeparted(); f.kind != peerpb.WatchQuery_KIND_FOLLOW {
 		f.rotateFirst()
 	}
 	if reply.IsCurrent && f.first.feed == f && reply.Shard.ShardID() == f.shard && !f.query.IsStart() {
-		if members := reply.Shard.Replicas; h.GetClusterTime().Sub(ids.Timestamp(reply.LogTimeMicros)) > maxSourceLag {
-			f.source = members[h.Runtime.Uint64()%uint64(len(members))].NodeID()
-		}
-		interval := min(max(time.Duration(len(f.subscriptions))*followIntervalPerSubscription, minFollowInterval), maxFollowInterval)
-		if delay := f.sendTime + interval - now; delay > 0 {
+		f.reviewSource(reply.Shard, ids.Timestamp(reply.LogTimeMicros), now)
+		if delay := f.sendTime + f.getQueryInterval(h.resultCount) - now; delay > 0 {
 			h.postAfter(delay, f.sendQuery)
 			return
 		}
@@ -183,10 +171,23 @@ func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 	f.sendQuery()
 }
 
-// applyReply advances every subscription that reply covers.
-func (f *feed) applyReply(reply *peerpb.WatchReply) {
-	changes, subscriptions := newChangeBatch(reply), f.subscriptions
-	apply := f.applyChanges
+func (f *feed) getQueryInterval(resultCount int) time.Duration {
+	minInterval := minRemoteInterval
+	if f.source.node == f.hub.Self {
+		minInterval = minLocalInterval
+	}
+	interval := time.Duration(resultCount)*intervalPerResult + time.Duration(len(f.subscriptions)+len(f.current.cohorts))*intervalPerRange
+	return min(max(interval, minInterval), maxFollowInterval)
+}
+
+// applyReply advances every subscription that changes covers.
+func (f *feed) applyReply(changes *changeBatch, now time.Duration) {
+	if changes.Shard.ShardID() != f.shard || !changes.covered.Covers(f.current.Range) {
+		f.releaseMembers(math.MaxInt)
+	} else if len(f.current.cohorts) > 0 && f.current.index <= ids.Index(changes.ThroughIndex) {
+		f.current.applyChanges(changes, now)
+	}
+	apply, subscriptions := f.applyChanges, f.subscriptions
 	if f.query.IsStart() { // The index may precede a write that was acknowledged before a later watch opened.
 		apply, subscriptions = f.applyStart, subscriptions[:f.earlierCount]
 	}
@@ -194,8 +195,14 @@ func (f *feed) applyReply(reply *peerpb.WatchReply) {
 		if s.feed == f {
 			apply(s, changes)
 			s.watcher.joinSubscriptions()
-			s.watcher.respond()
+			s.watcher.respond(now)
 		}
+	}
+	if f.kind == peerpb.WatchQuery_KIND_FOLLOW && changes.IsCurrent {
+		f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool {
+			// One that has left the feed and returned is listed twice.
+			return s.feed != f || s.cohortSet != nil || s.positions[0].index == ids.Index(changes.ThroughIndex) && f.current.tryAdd(s)
+		})
 	}
 }
 

@@ -50,6 +50,14 @@ type Hub struct {
 	feeds map[feedKey]*feed
 	// queries has those in flight, by ID.
 	queries map[uint64]sentQuery
+
+	// changes is the reply that is being applied, and resultCount the number of its results.
+	changes     changeBatch
+	resultCount int
+	// receivers have undelivered results. lastResponse is the latest of those, which the next watcher may share.
+	receivers                  []*Receiver
+	lastResponse               []byte
+	cursorBuffer, fieldsBuffer []byte
 }
 
 type sentQuery struct {
@@ -59,10 +67,12 @@ type sentQuery struct {
 
 // NewHub returns a Hub without watchers.
 func NewHub(options Options) *Hub {
-	return &Hub{Options: options, queue: env.NewQueue(options.Runtime), feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}}
+	h := &Hub{Options: options, feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}}
+	h.queue = env.NewBatchQueue(options.Runtime, h.deliverResults)
+	return h
 }
 
-// Open returns a watcher, which starts with its first Next. request must not change. An error is a gRPC status.
+// Open returns a watcher, which starts with the first Receiver.RequestResults. request must not change. An error is a gRPC status.
 func (h *Hub) Open(request *pb.WatchRequest) (*Watcher, error) {
 	bounds := &pb.Request{Scan: &pb.ScanRequest{Start: request.Start, End: request.End}}
 	if err := cmp.Or(bounds.Validate(), pb.ValidateKnownFields(request)); err != nil {
@@ -102,7 +112,7 @@ func (h *Hub) postAfter(delay time.Duration, task func()) (cancel func()) {
 func (h *Hub) assignFeed(s *subscription, key feedKey) {
 	f := h.feeds[key]
 	if f == nil {
-		f = &feed{hub: h, feedKey: key}
+		f = &feed{hub: h, feedKey: key, cancelHedge: func() {}, source: source{queryDuration: maxHedgeDelay}}
 		if h.feeds[key] = f; s.feed != nil {
 			f.source = s.feed.source
 		}

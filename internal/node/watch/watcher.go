@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,20 +18,21 @@ import (
 )
 
 const (
-	// A watcher is suspended once maxPendingBytes of events wait for its next call of Next.
+	// A watcher is suspended once maxPendingBytes of events wait for the request for its next result.
 	// It gives those up after maxPendingDuration, so that one that has stalled holds no memory.
 	maxPendingBytes    = 2 << 20
 	maxPendingDuration = 2 * time.Second
 	// progressInterval separates the responses without events.
 	progressInterval = time.Second
-	// eventOverheadBytes is the memory of an event beside its key and its value.
-	eventOverheadBytes = 192
 )
 
 var errNoMemory = status.Error(codes.ResourceExhausted, "the node has no memory for the watch's events; resume it from its cursor")
 
 // Watcher is one watch. Its methods are safe for concurrent use.
 type Watcher struct {
+	// ID is the caller's to set, before it requests a result.
+	ID uint64
+
 	hub       *Hub
 	codec     cursorCodec
 	startKind peerpb.WatchQuery_Kind
@@ -39,12 +42,11 @@ type Watcher struct {
 	subscriptions []*subscription
 	suspendedAt   positions
 
-	// pending has the events that the positions include, and delivered does not.
-	pending      []*pb.WatchEvent
-	pendingBytes int
-	isTimerSet   bool
-	receiver     func(*pb.WatchResponse, error)
-	err          error
+	// pending has the encoded events that the positions include, and delivered does not.
+	pending    []byte
+	isTimerSet bool
+	receiver   *Receiver
+	err        error
 
 	// These describe the last response. deliveredBytes is zero once the caller is done with it.
 	delivered      positions
@@ -58,22 +60,20 @@ type Watcher struct {
 type subscription struct {
 	watcher *Watcher
 	// feed is nil once the subscription has ended.
-	feed      *feed
+	feed *feed
+	// cohortSet, if set, may have advanced beyond positions and logTime.
+	cohortSet *cohortSet
 	positions positions
 	logTime   ids.Timestamp
 	search    sourceSearch
 }
 
-// Next calls receiver, which must not block, with the next response, or with the gRPC status that ended the watch.
-// The caller must be done with the previous response. The events are shared, and must not be changed.
-func (w *Watcher) Next(receiver func(*pb.WatchResponse, error)) {
-	w.hub.queue.Post(func() {
-		w.receiver, w.deliveredBytes = receiver, 0
-		if w.account.Set(w.pendingBytes); w.suspendedAt != nil && w.err == nil {
-			w.subscribe()
-		}
-		w.respond()
-	})
+func (w *Watcher) requestResult(receiver *Receiver, now time.Duration) {
+	w.receiver, w.deliveredBytes = receiver, 0
+	if w.account.Set(len(w.pending)); w.suspendedAt != nil && w.err == nil {
+		w.subscribe()
+	}
+	w.respond(now)
 }
 
 // Close ends the watch.
@@ -85,7 +85,7 @@ func (w *Watcher) fail(err error) {
 	w.suspend()
 	w.err, w.pending = cmp.Or(w.err, err), nil
 	w.account.Close()
-	w.respond()
+	w.respond(w.hub.Runtime.Elapsed())
 }
 
 func (w *Watcher) subscribe() {
@@ -137,18 +137,18 @@ func (w *Watcher) joinSubscriptions() {
 	})
 }
 
-func (w *Watcher) listPositions() (all positions) {
-	if w.suspendedAt != nil {
-		return w.suspendedAt
-	}
+// listPositions reuses the memory of buffer, which may be nil.
+func (w *Watcher) listPositions(buffer positions) positions {
+	all := append(buffer[:0], w.suspendedAt...)
 	for _, s := range w.subscriptions {
+		s.copySharedPosition()
 		all = append(all, s.positions...)
 	}
 	return all.coalesce()
 }
 
 func (w *Watcher) suspend() {
-	w.suspendedAt = w.listPositions()
+	w.suspendedAt = w.listPositions(nil)
 	for _, s := range w.subscriptions {
 		s.feed = nil
 	}
@@ -156,25 +156,22 @@ func (w *Watcher) suspend() {
 }
 
 // addEvents reports whether the watcher has taken events. If not, its subscriptions have ended.
-func (w *Watcher) addEvents(events []*pb.WatchEvent) bool {
-	byteCount := 0
-	for _, event := range events {
-		byteCount += eventOverheadBytes + len(event.Record.Key) + len(event.Record.Value) + len(event.RangeEnd)
-	}
-	switch isIdle := w.pendingBytes+w.deliveredBytes == 0; {
+func (w *Watcher) addEvents(events []byte) bool {
+	byteCount := len(events)
+	switch isIdle := len(w.pending)+w.deliveredBytes == 0; {
 	case byteCount == 0:
 		return true
 	case isIdle && !w.account.CanKeep(byteCount):
 		w.fail(errNoMemory)
 		return false
-	case !isIdle && (w.pendingBytes >= maxPendingBytes || !w.account.HasRoom(byteCount)):
+	case !isIdle && (len(w.pending) >= maxPendingBytes || !w.account.HasRoom(byteCount)):
 		w.suspend()
 		return false
 	}
 	if len(w.pending) > 0 {
 		events = append(w.pending, events...)
 	}
-	w.pending, w.pendingBytes = events, w.pendingBytes+byteCount
+	w.pending = events
 	w.account.Add(byteCount)
 	return true
 }
@@ -183,15 +180,15 @@ func (w *Watcher) addEvents(events []*pb.WatchEvent) bool {
 func (w *Watcher) discardIfStalled() {
 	if w.isTimerSet = false; len(w.pending) > 0 && w.hub.Runtime.Elapsed()-w.deliveryTime >= maxPendingDuration {
 		w.suspend()
-		w.suspendedAt, w.pending, w.pendingBytes = w.delivered, nil, 0
+		w.suspendedAt, w.pending = w.delivered, nil
 		w.account.Set(w.deliveredBytes)
 	}
-	w.respond()
+	w.respond(w.hub.Runtime.Elapsed())
 }
 
-// respond answers a waiting Next, if there is anything to tell.
-func (w *Watcher) respond() {
-	receiver, now := w.receiver, w.hub.Runtime.Elapsed()
+// respond answers a waiting request, if there is anything to tell.
+func (w *Watcher) respond(now time.Duration) {
+	receiver := w.receiver
 	switch {
 	case receiver == nil:
 		if len(w.pending) > 0 && !w.isTimerSet {
@@ -201,7 +198,7 @@ func (w *Watcher) respond() {
 		return
 	case w.err != nil:
 		w.receiver = nil
-		receiver(nil, w.err)
+		w.hub.addResult(receiver, Result{Watcher: w, WatcherID: w.ID, Err: w.err})
 		return
 	case len(w.pending) == 0 && w.isEstablished && now-w.deliveryTime < progressInterval:
 		return
@@ -210,13 +207,24 @@ func (w *Watcher) respond() {
 	if len(w.pending) == 0 && logTime <= w.completeBefore {
 		return
 	}
-	w.delivered, w.completeBefore = w.listPositions(), max(w.completeBefore, logTime)
+	w.delivered, w.completeBefore = w.listPositions(w.delivered), max(w.completeBefore, logTime)
 	w.isEstablished = w.delivered.getOldest().index != 0
-	response := &pb.WatchResponse{
-		Events: w.pending, Cursor: w.codec.encode(w.delivered), Established: w.isEstablished, CompleteBeforeMicros: int64(w.completeBefore),
+	w.hub.addResult(receiver, Result{Watcher: w, WatcherID: w.ID, Response: w.encodeResponse()})
+	w.receiver, w.pending, w.deliveredBytes, w.deliveryTime = nil, nil, len(w.pending), now
+}
+
+// encodeResponse returns one copy for consecutive watchers with equal responses.
+func (w *Watcher) encodeResponse() []byte {
+	h := w.hub
+	h.cursorBuffer = w.codec.encode(h.cursorBuffer, w.delivered)
+	fields := pb.WatchResponse{Cursor: h.cursorBuffer, Established: w.isEstablished, CompleteBeforeMicros: int64(w.completeBefore)}
+	size := fields.SizeVT()
+	h.fieldsBuffer = slices.Grow(h.fieldsBuffer[:0], size)[:size]
+	_, _ = fields.MarshalToSizedBufferVT(h.fieldsBuffer) // cannot fail
+	if events, hasFields := bytes.CutSuffix(h.lastResponse, h.fieldsBuffer); !hasFields || !bytes.Equal(events, w.pending) {
+		h.lastResponse = slices.Concat(w.pending, h.fieldsBuffer)
 	}
-	w.receiver, w.pending, w.pendingBytes, w.deliveredBytes, w.deliveryTime = nil, nil, 0, w.pendingBytes, now
-	receiver(response, nil)
+	return h.lastResponse
 }
 
 // findOldestLogTime returns zero unless every subscription has had a reply.
@@ -224,5 +232,10 @@ func (w *Watcher) findOldestLogTime() ids.Timestamp {
 	if len(w.subscriptions) == 0 {
 		return 0
 	}
-	return slices.MinFunc(w.subscriptions, func(a, b *subscription) int { return cmp.Compare(a.logTime, b.logTime) }).logTime
+	oldest := ids.Timestamp(math.MaxInt64)
+	for _, s := range w.subscriptions {
+		s.copySharedPosition()
+		oldest = min(oldest, s.logTime)
+	}
+	return oldest
 }

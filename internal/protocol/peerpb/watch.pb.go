@@ -229,8 +229,9 @@ type WatchReply struct {
 	// At most the log time of through_index.
 	LogTimeMicros int64 `protobuf:"varint,7,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
 	// through_index is the last that a running shard's replica has applied.
-	IsCurrent bool             `protobuf:"varint,8,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	Events    []*v1.WatchEvent `protobuf:"bytes,9,rep,name=events,proto3" json:"events,omitempty"`
+	IsCurrent bool `protobuf:"varint,8,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// An encoded splitkv.v1.WatchResponse that has only events.
+	Events []byte `protobuf:"bytes,9,opt,name=events,proto3" json:"events,omitempty"`
 	// The log index of each event.
 	EventIndexes  []uint64 `protobuf:"varint,10,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -323,7 +324,7 @@ func (x *WatchReply) GetIsCurrent() bool {
 	return false
 }
 
-func (x *WatchReply) GetEvents() []*v1.WatchEvent {
+func (x *WatchReply) GetEvents() []byte {
 	if x != nil {
 		return x.Events
 	}
@@ -341,7 +342,7 @@ var File_internal_protocol_peerpb_watch_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/peerpb/watch.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/watch.proto\"\x86\x02\n" +
+	"$internal/protocol/peerpb/watch.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\"\x86\x02\n" +
 	"\n" +
 	"WatchQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
@@ -356,7 +357,7 @@ const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"KIND_START\x10\x00\x12\x1b\n" +
 	"\x17KIND_START_WITH_RECORDS\x10\x01\x12\x11\n" +
 	"\rKIND_CATCH_UP\x10\x02\x12\x0f\n" +
-	"\vKIND_FOLLOW\x10\x03\"\xc8\x03\n" +
+	"\vKIND_FOLLOW\x10\x03\"\xb0\x03\n" +
 	"\n" +
 	"WatchReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12:\n" +
@@ -367,8 +368,8 @@ const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"\rthrough_index\x18\x06 \x01(\x04R\fthroughIndex\x12&\n" +
 	"\x0flog_time_micros\x18\a \x01(\x03R\rlogTimeMicros\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\b \x01(\bR\tisCurrent\x12.\n" +
-	"\x06events\x18\t \x03(\v2\x16.splitkv.v1.WatchEventR\x06events\x12#\n" +
+	"is_current\x18\b \x01(\bR\tisCurrent\x12\x16\n" +
+	"\x06events\x18\t \x01(\fR\x06events\x12#\n" +
 	"\revent_indexes\x18\n" +
 	" \x03(\x04R\feventIndexes\"\\\n" +
 	"\x06Status\x12\x16\n" +
@@ -397,18 +398,16 @@ var file_internal_protocol_peerpb_watch_proto_goTypes = []any{
 	(*WatchQuery)(nil),     // 2: splitkv.peer.v1.WatchQuery
 	(*WatchReply)(nil),     // 3: splitkv.peer.v1.WatchReply
 	(*v1.Shard)(nil),       // 4: splitkv.v1.Shard
-	(*v1.WatchEvent)(nil),  // 5: splitkv.v1.WatchEvent
 }
 var file_internal_protocol_peerpb_watch_proto_depIdxs = []int32{
 	0, // 0: splitkv.peer.v1.WatchQuery.kind:type_name -> splitkv.peer.v1.WatchQuery.Kind
 	1, // 1: splitkv.peer.v1.WatchReply.status:type_name -> splitkv.peer.v1.WatchReply.Status
 	4, // 2: splitkv.peer.v1.WatchReply.shard:type_name -> splitkv.v1.Shard
-	5, // 3: splitkv.peer.v1.WatchReply.events:type_name -> splitkv.v1.WatchEvent
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_watch_proto_init() }

@@ -83,15 +83,9 @@ func (m *WatchReply) CloneVT() *WatchReply {
 		r.End = tmpBytes
 	}
 	if rhs := m.Events; rhs != nil {
-		tmpContainer := make([]*v1.WatchEvent, len(rhs))
-		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.WatchEvent }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*v1.WatchEvent)
-			}
-		}
-		r.Events = tmpContainer
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Events = tmpBytes
 	}
 	if rhs := m.EventIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -177,26 +171,8 @@ func (this *WatchReply) EqualVT(that *WatchReply) bool {
 	if this.IsCurrent != that.IsCurrent {
 		return false
 	}
-	if len(this.Events) != len(that.Events) {
+	if string(this.Events) != string(that.Events) {
 		return false
-	}
-	for i, vx := range this.Events {
-		vy := that.Events[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &v1.WatchEvent{}
-			}
-			if q == nil {
-				q = &v1.WatchEvent{}
-			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.WatchEvent) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
-				return false
-			}
-		}
 	}
 	if len(this.EventIndexes) != len(that.EventIndexes) {
 		return false
@@ -338,28 +314,11 @@ func (m *WatchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x52
 	}
 	if len(m.Events) > 0 {
-		for iNdEx := len(m.Events) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Events[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Events[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x4a
-		}
+		i -= len(m.Events)
+		copy(dAtA[i:], m.Events)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Events)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsCurrent {
 		i--
@@ -501,17 +460,9 @@ func (m *WatchReply) SizeVT() (n int) {
 	if m.IsCurrent {
 		n += 2
 	}
-	if len(m.Events) > 0 {
-		for _, e := range m.Events {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	l = len(m.Events)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.EventIndexes) > 0 {
 		l = 0
@@ -957,7 +908,7 @@ func (m *WatchReply) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -967,32 +918,24 @@ func (m *WatchReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Events = append(m.Events, &v1.WatchEvent{})
-			if unmarshal, ok := interface{}(m.Events[len(m.Events)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Events[len(m.Events)-1]); err != nil {
-					return err
-				}
+			m.Events = append(m.Events[:0], dAtA[iNdEx:postIndex]...)
+			if m.Events == nil {
+				m.Events = []byte{}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -1511,7 +1454,7 @@ func (m *WatchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1521,33 +1464,22 @@ func (m *WatchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Events = append(m.Events, &v1.WatchEvent{})
-			if unmarshal, ok := interface{}(m.Events[len(m.Events)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Events[len(m.Events)-1]); err != nil {
-					return err
-				}
-			}
+			m.Events = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 10:
 			if wireType == 0 {

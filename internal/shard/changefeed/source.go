@@ -57,19 +57,19 @@ func (s Source) ReadChanges(query *peerpb.WatchQuery) *peerpb.WatchReply {
 	if after < s.Since || errors.Is(err, raft.ErrCompacted) {
 		return &peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_TRUNCATED, Shard: s.Shard}
 	}
-	reply, eventBytes := NewReply(s.Shard, query, after), 0
-	for ; err == nil && len(entries) > 0 && eventBytes < maxEventBytes; entries = entries[1:] {
+	reply, logBytes := NewReply(s.Shard, query, after), 0
+	for _, entry := range entries {
+		logBytes += len(entry.Data)
+	}
+	addEvent := func(event *pb.WatchEvent) { appendEvent(reply, event) }
+	reply.Events = make([]byte, 0, min(logBytes, maxEventBytes)*5/4) // The log shares the prefixes of keys.
+	for ; err == nil && len(entries) > 0 && len(reply.Events) < maxEventBytes; entries = entries[1:] {
 		var command statemachine.Command
 		if command, err = statemachine.DecodeCommand(entries[0]); err != nil {
 			break
 		}
-		if reply.Events, err = command.Entry.AppendEvents(reply.Events, keys.Range{Start: reply.Start, End: reply.End}); err != nil {
-			break
-		}
 		reply.ThroughIndex, reply.LogTimeMicros = uint64(command.ID.Index), max(reply.LogTimeMicros, int64(command.Entry.LogTime))
-		for _, event := range reply.Events[len(reply.EventIndexes):] {
-			reply.EventIndexes, eventBytes = append(reply.EventIndexes, reply.ThroughIndex), eventBytes+event.SizeVT()
-		}
+		err = command.Entry.VisitEvents(keys.Range{Start: reply.Start, End: reply.End}, addEvent)
 	}
 	if err != nil {
 		return &peerpb.WatchReply{}
@@ -80,6 +80,11 @@ func (s Source) ReadChanges(query *peerpb.WatchQuery) *peerpb.WatchReply {
 		reply.ThroughIndex = uint64(max(s.Through, s.ChildIndex))
 	}
 	return reply
+}
+
+// appendEvent adds an event of the entry at reply.ThroughIndex.
+func appendEvent(reply *peerpb.WatchReply, event *pb.WatchEvent) {
+	reply.Events, reply.EventIndexes = event.AppendToResponse(reply.Events), append(reply.EventIndexes, reply.ThroughIndex)
 }
 
 // NewReply returns a reply without events, for shard's part of query's range.
@@ -96,8 +101,7 @@ func AddRecords(reply *peerpb.WatchReply, rows kv.RowSource) error {
 		return err
 	}
 	for _, record := range page.Records {
-		reply.Events = append(reply.Events, &pb.WatchEvent{Kind: pb.WatchEvent_KIND_EXISTING, Record: record})
-		reply.EventIndexes = append(reply.EventIndexes, reply.ThroughIndex)
+		appendEvent(reply, &pb.WatchEvent{Kind: pb.WatchEvent_KIND_EXISTING, Record: record})
 	}
 	if len(page.NextStart) > 0 {
 		reply.End = page.NextStart

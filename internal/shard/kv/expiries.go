@@ -183,25 +183,27 @@ func (b *entryBuilder) addExpiry(storeKey []byte, expired record) {
 	b.effects[flagsOffset] |= effectIsExpiry
 }
 
-// AppendEvents appends the entry's changes to the records of within. They share no memory with the entry.
-func (e *Entry) AppendEvents(events []*pb.WatchEvent, within keys.Range) ([]*pb.WatchEvent, error) {
+// VisitEvents visits the entry's changes to the records of within. An event is valid only during the call.
+func (e *Entry) VisitEvents(within keys.Range, visit func(*pb.WatchEvent)) error {
+	event := &pb.WatchEvent{Record: &pb.Record{}}
 	addEvent := func(storeKey []byte, r record, isExpiry bool) {
 		if !recordSpan.Contains(storeKey) || !within.Contains(keys.UserKey(storeKey)) {
 			return
 		}
-		event := &pb.WatchEvent{Kind: pb.WatchEvent_KIND_PUT, Record: copyRecord(keys.UserKey(storeKey), r)}
+		event.Kind, event.Record.Key, event.Record.Value = pb.WatchEvent_KIND_PUT, keys.UserKey(storeKey), r.value
+		event.Record.Version, event.Record.ExpiresAtMicros = uint64(r.version), int64(r.expiry)
 		if isExpiry {
 			event.Kind = pb.WatchEvent_KIND_EXPIRE
 		} else if !r.isPresent() {
 			event.Kind = pb.WatchEvent_KIND_DELETE
 		}
-		events = append(events, event)
+		visit(event)
 	}
 	if len(e.effects) == 0 {
-		return events, nil
+		return nil
 	}
 	if e.Format < EntryFormatCompact {
-		return nil, fmt.Errorf("a watched entry has format %d", e.Format)
+		return fmt.Errorf("a watched entry has format %d", e.Format)
 	}
 	buffers := codingBufferPool.Get().(*codingBuffers)
 	defer codingBufferPool.Put(buffers)
@@ -211,10 +213,10 @@ func (e *Entry) AppendEvents(events []*pb.WatchEvent, within keys.Range) ([]*pb.
 		if r, flags := coder.readEffect(&d); flags != effectIsSpanDeletion {
 			addEvent(coder.key, r, flags&effectIsExpiry != 0)
 		} else if deleted := (keys.Span{Start: coder.key, End: r.value}).UserRange().Intersect(within); !deleted.IsEmpty() {
-			events = append(events, pb.NewDeleteRangeEvent(deleted))
+			visit(pb.NewDeleteRangeEvent(deleted))
 		}
 	}
-	return events, cmp.Or(err, d.err)
+	return cmp.Or(err, d.err)
 }
 
 // VisitExpiringKeys reads about byteLimit bytes of within, and visits each record that has
