@@ -214,7 +214,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), RestoresConflictValues: true,
 	}
 	d.server = server.New(server.Options{
-		OpenWatch: d.node.OpenWatch, Cork: d.cork, Pacer: d.pacer,
+		OpenWatch: d.node.OpenWatch, NewWatchStream: d.node.NewWatchStream, Cork: d.cork, Pacer: d.pacer,
 		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },

@@ -37,6 +37,9 @@ func convertFeatureFailure(failure *pb.Failure) error {
 	return status.Error(codes.FailedPrecondition, failure.Message)
 }
 
+// NewWatchStream returns a stream for the results of OpenWatch.
+func (n *Node) NewWatchStream() *watch.Stream { return n.watches.NewStream() }
+
 func (n *Node) sendWatchQuery(to ids.NodeID, query *peerpb.WatchQuery) bool {
 	switch {
 	case to == n.shared.NodeID:

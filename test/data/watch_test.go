@@ -94,7 +94,7 @@ func TestWatchSeesEachIncrementOnceThroughSplitsAndFailures(t *testing.T) {
 
 func TestStalledWatchDelaysNoOtherOfItsClient(t *testing.T) {
 	// The writes exceed both limits of unacknowledged responses.
-	const smallCount, writeCount = 150, 200
+	const smallCount, writeCount = 550, 600
 	store, ctx := connect(t, startCluster(t, 3).Endpoints()...), harness.NewContext(t)
 	startWatch := func() (requireNextVersion func(uint64)) {
 		next, stop := iter.Pull2(store.Watch(ctx, "seat", "seau", client.WatchOptions{}))

@@ -97,9 +97,9 @@ func (w *Watcher) startSilenceTimer() (step int) {
 
 func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 	c, step := w.cluster, w.stepCount
-	receiver := &watch.Receiver{Deliver: func(results []watch.Result) {
+	opened.Next(func(encoded []byte, err error) {
 		response := &pb.WatchResponse{}
-		err := cmp.Or(results[0].Err, response.UnmarshalVT(results[0].Response))
+		err = cmp.Or(err, response.UnmarshalVT(encoded))
 		c.After(c.DrawDuration(minLinkDelay, maxLinkDelay), func() {
 			if w.stepCount != step || process.isDead {
 				return
@@ -118,8 +118,7 @@ func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 				})
 			})
 		})
-	}}
-	receiver.RequestResults(opened)
+	})
 }
 
 func (w *Watcher) recordResponse(response *pb.WatchResponse) {

@@ -11,7 +11,7 @@ const WatchEventsField = 1
 
 // A watch of WatchMany pauses once it has reached one of these limits.
 const (
-	MaxUnacknowledgedWatchResponses = 128
+	MaxUnacknowledgedWatchResponses = 512
 	MaxUnacknowledgedWatchBytes     = 4 << 20
 )
 

@@ -400,7 +400,7 @@ type WatchUpdate struct {
 	// An encoded WatchResponse. If it is empty, the last one before it in the batch applies.
 	Response []byte `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	// Unless it is zero, the caller must acknowledge it. A watch pauses, and delays no
-	// other, once 128 responses or 4 MiB have followed the last acknowledged update.
+	// other, once 512 responses or 4 MiB have followed the last acknowledged update.
 	Cost uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	// Unless it is zero, the watch has ended with this gRPC status.
 	ErrorCode     uint32 `protobuf:"varint,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`

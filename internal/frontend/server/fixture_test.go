@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/histogram"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -224,8 +225,9 @@ func startServer(t testing.TB, node Node, credentials *security.NodeCredentials,
 		OpenWatch: func(*pb.WatchRequest) (*watch.Watcher, error) {
 			return nil, status.Error(codes.Unimplemented, "fake node")
 		},
-		AuditLogger: slog.New(slog.DiscardHandler),
-		Logger:      slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
+		NewWatchStream: watch.NewHub(watch.Options{Runtime: env.NewSystem(), Memory: budget.NewPool(0)}).NewStream,
+		AuditLogger:    slog.New(slog.DiscardHandler),
+		Logger:         slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
 		GetIdentity: func() rpc.Identity { return testIdentity },
 	})
 	pb.RegisterAdminServer(s, pb.UnimplementedAdminServer{})

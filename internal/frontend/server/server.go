@@ -86,8 +86,9 @@ type Options struct {
 	Pacer *rounds.Pacer
 	// GetIdentity returns the zero Identity until the node is a member.
 	GetIdentity func() rpc.Identity
-	// OpenWatch is called only after Start.
-	OpenWatch func(*pb.WatchRequest) (*watch.Watcher, error)
+	// OpenWatch and NewWatchStream are called only after Start.
+	OpenWatch      func(*pb.WatchRequest) (*watch.Watcher, error)
+	NewWatchStream func() *watch.Stream
 	// SampleMemberAddresses, if set, supplies rpc.Welcome.MemberAddresses.
 	SampleMemberAddresses func() []string
 	// RecordCall, if set, follows each audited call.

@@ -8,8 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/node/watch"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // watchService implements the Watch service on top of Options.OpenWatch.
@@ -31,17 +29,20 @@ func (w *watchService) Watch(request *pb.WatchRequest, stream pb.Watch_WatchServ
 	defer cancel()
 	defer context.AfterFunc(w.server.draining, cancel)()
 
-	caller, results := getCaller(ctx), make(chan watch.Result, 1)
-	receiver := &watch.Receiver{Deliver: func(delivered []watch.Result) { results <- delivered[0] }}
+	type result struct {
+		response []byte
+		err      error
+	}
+	caller, results := getCaller(ctx), make(chan result, 1)
 	for waitForResponseRoom(ctx, caller.connection) {
-		receiver.RequestResults(watcher)
+		watcher.Next(func(response []byte, err error) { results <- result{response, err} })
 		select {
 		case next := <-results:
-			if next.Err != nil {
-				return next.Err
+			if next.err != nil {
+				return next.err
 			}
 			caller.lastUse.Store(int64(time.Since(caller.set.start)))
-			if err := (grpcBatchConn{stream, caller}).Send(encodedWatchResponse{encoded: next.Response}); err != nil {
+			if err := (grpcBatchConn{stream, caller}).Send(encodedWatchResponse{encoded: next.response}); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -56,16 +57,4 @@ func waitForResponseRoom(ctx context.Context, caller *connection) bool {
 		time.Sleep(roomPollInterval)
 	}
 	return ctx.Err() == nil
-}
-
-// encodedWatchResponse is an rpc.Message that can only be sent.
-type encodedWatchResponse struct {
-	rpc.Message
-	encoded []byte
-}
-
-func (r encodedWatchResponse) SizeVT() int { return len(r.encoded) }
-
-func (r encodedWatchResponse) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	return copy(buffer[len(buffer)-len(r.encoded):], r.encoded), nil
 }

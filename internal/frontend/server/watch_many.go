@@ -1,13 +1,10 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
-	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,37 +14,20 @@ import (
 	"github.com/finchline/splitkv/internal/node/watch"
 )
 
-const (
-	// sharedWatchBytes is the memory of a watch beside its request and its events.
-	sharedWatchBytes = 2 << 10
-	// maxWatchBatchBytes bounds a batch of several updates.
-	maxWatchBatchBytes   = 256 << 10
-	minWatchResponseCost = pb.MaxUnacknowledgedWatchBytes / pb.MaxUnacknowledgedWatchResponses
-)
+// sharedWatchBytes is the memory of a watch beside its request and its events.
+const sharedWatchBytes = 2 << 10
 
-// watchMultiplexer serves one call of WatchMany. The handler's goroutine owns all but results.
+// watchMultiplexer serves one call of WatchMany. The handler's goroutine owns it.
 type watchMultiplexer struct {
-	server   *Server
-	conn     grpcBatchConn
-	watches  map[uint64]*sharedWatch
-	receiver watch.Receiver
-	// spareResults and updates are reused.
-	spareResults []watch.Result
-	updates      []*pb.WatchUpdate
-
-	wakeup chan struct{}
-	mutex  sync.Mutex
-	// results has at most one element for each watch.
-	results []watch.Result
+	server  *Server
+	conn    grpcBatchConn
+	stream  *watch.Stream
+	watches map[uint64]sharedWatch
 }
 
 type sharedWatch struct {
 	*watch.Watcher
 	memoryBytes int
-	// unreportedCost is the part of unacknowledgedCost that no update has stated.
-	unacknowledgedCost, unreportedCost int
-	// isPaused means that the watch has neither a request nor a result outstanding.
-	isPaused bool
 }
 
 func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
@@ -57,9 +37,11 @@ func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(w.server.draining, cancel)()
-	m := &watchMultiplexer{server: w.server, conn: grpcBatchConn{stream, getCaller(ctx)}, watches: map[uint64]*sharedWatch{}, wakeup: make(chan struct{}, 1)}
-	m.receiver.Deliver = m.addResults
+	m := &watchMultiplexer{w.server, grpcBatchConn{stream, getCaller(ctx)}, w.server.options.NewWatchStream(), map[uint64]sharedWatch{}}
 	defer m.closeAll()
+	batches := make(chan []watch.Update, 1)
+	receiveBatch := func(updates []watch.Update) { batches <- updates }
+	m.stream.Next(receiveBatch)
 	commands, receiveErrors := make(chan *pb.WatchCommand), make(chan error, 1)
 	go func() { receiveErrors <- receiveWatchCommands(ctx, stream, commands) }()
 	var err error
@@ -67,8 +49,9 @@ func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
 		select {
 		case command := <-commands:
 			err = m.applyCommand(command)
-		case <-m.wakeup:
-			err = m.sendResults(ctx)
+		case updates := <-batches:
+			err = m.sendBatch(ctx, updates)
+			m.stream.Next(receiveBatch)
 		case err = <-receiveErrors:
 		case <-ctx.Done():
 			err = status.FromContextError(ctx.Err()).Err()
@@ -95,31 +78,19 @@ func receiveWatchCommands(ctx context.Context, stream pb.Watch_WatchManyServer, 
 }
 
 func (m *watchMultiplexer) applyCommand(command *pb.WatchCommand) error {
-	switch w := m.watches[command.WatchId]; {
-	case command.Open != nil && w != nil:
+	switch w, isOpen := m.watches[command.WatchId]; {
+	case command.Open != nil && isOpen:
 		return status.Errorf(codes.InvalidArgument, "watch_id %d is in use", command.WatchId)
 	case command.Open != nil:
 		if err := m.openWatch(command.WatchId, command.Open.CloneVT()); err != nil { // The copy does not retain the command.
-			update := &pb.WatchUpdate{WatchId: command.WatchId}
-			setWatchError(update, err)
-			return m.conn.Send(&pb.WatchBatch{Updates: []*pb.WatchUpdate{update}})
+			return m.conn.Send(newWatchBatch(watch.Update{WatchID: command.WatchId, Err: err}))
 		}
-	case w == nil: // It has ended with an error.
-	case command.AcknowledgedCost > 0:
-		w.unacknowledgedCost = max(w.unacknowledgedCost-int(command.AcknowledgedCost), w.unreportedCost)
-		if w.isPaused && w.unacknowledgedCost < pb.MaxUnacknowledgedWatchBytes {
-			w.isPaused = false
-			m.receiver.RequestResults(w.Watcher)
-		}
+	case isOpen && command.AcknowledgedCost > 0:
+		w.Acknowledge(command.AcknowledgedCost)
 	default:
-		m.closeWatch(w)
+		m.closeWatch(command.WatchId)
 	}
 	return nil
-}
-
-func setWatchError(update *pb.WatchUpdate, err error) {
-	failure := status.Convert(err)
-	update.ErrorCode, update.ErrorMessage = uint32(failure.Code()), strings.ToValidUTF8(failure.Message(), "?")
 }
 
 func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error {
@@ -127,7 +98,7 @@ func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error 
 	if err != nil {
 		return err
 	}
-	w := &sharedWatch{Watcher: watcher, memoryBytes: sharedWatchBytes + request.SizeVT()}
+	w := sharedWatch{watcher, sharedWatchBytes + request.SizeVT()}
 	// The call's own charge covers one watch.
 	if len(m.watches) == 0 {
 		w.memoryBytes = 0
@@ -135,90 +106,37 @@ func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error 
 		watcher.Close()
 		return errTooManyStreams
 	}
-	watcher.ID, m.watches[id] = id, w
-	m.receiver.RequestResults(watcher)
+	m.watches[id] = w
+	m.stream.Add(watcher, id)
 	return nil
 }
 
-func (m *watchMultiplexer) addResults(results []watch.Result) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.results = append(m.results, results...); len(m.results) == len(results) {
-		m.wakeup <- struct{}{} // It has room: results are taken only after the previous signal.
+// closeWatch ignores a watch that has ended.
+func (m *watchMultiplexer) closeWatch(id uint64) {
+	if w, isOpen := m.watches[id]; isOpen {
+		delete(m.watches, id)
+		m.conn.caller.streams.Add(-w.memoryBytes)
+		w.Close()
 	}
-}
-
-func (m *watchMultiplexer) closeWatch(w *sharedWatch) {
-	delete(m.watches, w.ID)
-	m.conn.caller.streams.Add(-w.memoryBytes)
-	w.Close()
 }
 
 func (m *watchMultiplexer) closeAll() {
-	for _, w := range m.watches {
-		m.closeWatch(w)
+	for id := range m.watches {
+		m.closeWatch(id)
 	}
+	m.stream.Close()
 }
 
-// sendResults resumes a watch only after its response is sent, because the watcher's account covers the events until then.
-func (m *watchMultiplexer) sendResults(ctx context.Context) error {
-	m.mutex.Lock()
-	results, caller := m.results, m.conn.caller
-	m.results, m.spareResults = m.spareResults, results[:0]
-	m.mutex.Unlock()
-	for len(results) > 0 && waitForResponseRoom(ctx, caller.connection) {
-		caller.lastUse.Store(int64(time.Since(caller.set.start)))
-		count, err := m.sendBatch(results)
-		if err != nil {
-			return err
-		}
-		clear(results[:count])
-		results = results[count:]
+func (m *watchMultiplexer) sendBatch(ctx context.Context, updates []watch.Update) error {
+	caller := m.conn.caller
+	if !waitForResponseRoom(ctx, caller.connection) {
+		return status.FromContextError(ctx.Err()).Err()
 	}
-	return nil
-}
-
-// sendBatch sends the first count of results.
-func (m *watchMultiplexer) sendBatch(results []watch.Result) (count int, _ error) {
-	var lastResponse []byte
-	resumed, updateCount := make([]*watch.Watcher, 0, len(results)), 0
-	for byteCount := 0; count < len(results) && byteCount < maxWatchBatchBytes; count++ {
-		result := results[count]
-		w := m.watches[result.WatcherID]
-		if w == nil || w.Watcher != result.Watcher {
-			continue
-		}
-		if updateCount++; updateCount > len(m.updates) {
-			m.updates = append(m.updates, &pb.WatchUpdate{})
-		}
-		update := m.updates[updateCount-1]
-		if update.WatchId = result.WatcherID; result.Err != nil {
-			m.closeWatch(w)
-			setWatchError(update, result.Err)
-			byteCount += len(update.ErrorMessage)
-			continue
-		}
-		if update.Cost = w.chargeResponse(len(result.Response)); !bytes.Equal(result.Response, lastResponse) {
-			update.Response, lastResponse, byteCount = result.Response, result.Response, byteCount+len(result.Response)
-		}
-		if w.isPaused = w.unacknowledgedCost >= pb.MaxUnacknowledgedWatchBytes; !w.isPaused {
-			resumed = append(resumed, w.Watcher)
+	for index := range updates {
+		if updates[index].Err != nil {
+			m.closeWatch(updates[index].WatchID)
 		}
 	}
-	err := m.conn.Send(&pb.WatchBatch{Updates: m.updates[:updateCount]}) // encodes the batch before it returns
-	for _, update := range m.updates[:updateCount] {
-		*update = pb.WatchUpdate{}
-	}
-	m.receiver.RequestResults(resumed...)
-	return count, err
-}
-
-// chargeResponse returns the cost that its update must state.
-func (w *sharedWatch) chargeResponse(byteCount int) (reportedCost uint32) {
-	cost := max(byteCount, minWatchResponseCost)
-	w.unacknowledgedCost += cost
-	if w.unreportedCost += cost; w.unreportedCost >= pb.MaxUnacknowledgedWatchBytes/2 {
-		reportedCost, w.unreportedCost = uint32(w.unreportedCost), 0
-	}
-	return reportedCost
+	caller.lastUse.Store(int64(time.Since(caller.set.start)))
+	return m.conn.Send(newWatchBatch(updates...))
 }

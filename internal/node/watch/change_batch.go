@@ -76,12 +76,16 @@ func (b *changeBatch) selectEvents(p positions) []byte {
 }
 
 func (b *changeBatch) searchEvents(p positions) []byte {
-	within := p.getRange()
-	first, _ := slices.BinarySearchFunc(b.byKey, within.Start, func(index int, key []byte) int { return bytes.Compare(b.events[index].key, key) })
-	selected, byteCount := append(b.selectedIndexes[:0], b.rangeDeletes...), 0
-	for _, index := range b.byKey[first:] {
+	first, _ := slices.BinarySearchFunc(b.byKey, p[0].Start, func(index int, key []byte) int { return bytes.Compare(b.events[index].key, key) })
+	return slices.Clip(b.appendEvents(nil, b.byKey[first:], p))
+}
+
+// appendEvents is selectEvents, given the part of b.byKey from the start of p on.
+func (b *changeBatch) appendEvents(events []byte, byKey []int, p positions) []byte {
+	end, selected, byteCount := p[len(p)-1].End, append(b.selectedIndexes[:0], b.rangeDeletes...), 0
+	for _, index := range byKey {
 		event := &b.events[index]
-		if !within.Contains(event.key) {
+		if len(end) > 0 && bytes.Compare(event.key, end) >= 0 {
 			break
 		}
 		if ids.Index(b.EventIndexes[index]) > p.findIndex(event.key) {
@@ -90,7 +94,7 @@ func (b *changeBatch) searchEvents(p positions) []byte {
 	}
 	slices.Sort(selected)
 	b.selectedIndexes = selected
-	events := make([]byte, 0, byteCount)
+	events = slices.Grow(events, byteCount)
 	for _, index := range selected {
 		event := &b.events[index]
 		if _, isRangeDelete := slices.BinarySearch(b.rangeDeletes, index); !isRangeDelete {
@@ -104,7 +108,7 @@ func (b *changeBatch) searchEvents(p positions) []byte {
 			}
 		}
 	}
-	return slices.Clip(events)
+	return events
 }
 
 // advancePositions moves p, in place, past the batch.

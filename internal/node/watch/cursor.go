@@ -32,6 +32,8 @@ type positions []position
 
 func (p positions) getRange() keys.Range { return keys.Range{Start: p[0].Start, End: p[len(p)-1].End} }
 
+func (p positions) isStarted() bool { return p[len(p)-1].index != 0 }
+
 // getOldest returns the first position with the lowest index.
 func (p positions) getOldest() position {
 	return slices.MinFunc(p, func(a, b position) int { return cmp.Compare(a.index, b.index) })

@@ -19,7 +19,7 @@ const (
 	// The queries of a feed that is current are apart, so that each reply serves many entries. The interval grows
 	// with the work of the last reply. Another node's replica may serve many feeds, and so is asked less often.
 	minLocalInterval, minRemoteInterval, maxFollowInterval = time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond
-	intervalPerResult, intervalPerRange                    = 20 * time.Microsecond, time.Microsecond
+	intervalPerResponse, intervalPerRange                  = 20 * time.Microsecond, time.Microsecond
 	// maxNodeIDs bounds position.nodeIDs.
 	maxNodeIDs = 12
 )
@@ -156,14 +156,14 @@ func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 	if f.source.setNode(node, now); f.kind == peerpb.WatchQuery_KIND_FOLLOW {
 		f.source.recordQueryDuration(now - f.sendTime)
 	}
-	f.first.search, h.resultCount = sourceSearch{}, 0
+	f.first.search, h.responseCount = sourceSearch{}, 0
 	f.applyReply(changes, now)
 	if f.removeDeparted(); f.kind != peerpb.WatchQuery_KIND_FOLLOW {
 		f.rotateFirst()
 	}
 	if reply.IsCurrent && f.first.feed == f && reply.Shard.ShardID() == f.shard && !f.query.IsStart() {
 		f.reviewSource(reply.Shard, ids.Timestamp(reply.LogTimeMicros), now)
-		if delay := f.sendTime + f.getQueryInterval(h.resultCount) - now; delay > 0 {
+		if delay := f.sendTime + f.getQueryInterval(h.responseCount) - now; delay > 0 {
 			h.postAfter(delay, f.sendQuery)
 			return
 		}
@@ -171,12 +171,12 @@ func (f *feed) receiveReply(node ids.NodeID, reply *peerpb.WatchReply) {
 	f.sendQuery()
 }
 
-func (f *feed) getQueryInterval(resultCount int) time.Duration {
+func (f *feed) getQueryInterval(responseCount int) time.Duration {
 	minInterval := minRemoteInterval
 	if f.source.node == f.hub.Self {
 		minInterval = minLocalInterval
 	}
-	interval := time.Duration(resultCount)*intervalPerResult + time.Duration(len(f.subscriptions)+len(f.current.cohorts))*intervalPerRange
+	interval := time.Duration(responseCount)*intervalPerResponse + time.Duration(len(f.subscriptions)+len(f.current.cohorts))*intervalPerRange
 	return min(max(interval, minInterval), maxFollowInterval)
 }
 
@@ -185,7 +185,7 @@ func (f *feed) applyReply(changes *changeBatch, now time.Duration) {
 	if changes.Shard.ShardID() != f.shard || !changes.covered.Covers(f.current.Range) {
 		f.releaseMembers(math.MaxInt)
 	} else if len(f.current.cohorts) > 0 && f.current.index <= ids.Index(changes.ThroughIndex) {
-		f.current.applyChanges(changes, now)
+		f.current.applyChanges(f.hub, changes, now)
 	}
 	apply, subscriptions := f.applyChanges, f.subscriptions
 	if f.query.IsStart() { // The index may precede a write that was acknowledged before a later watch opened.
@@ -201,7 +201,7 @@ func (f *feed) applyReply(changes *changeBatch, now time.Duration) {
 	if f.kind == peerpb.WatchQuery_KIND_FOLLOW && changes.IsCurrent {
 		f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool {
 			// One that has left the feed and returned is listed twice.
-			return s.feed != f || s.cohortSet != nil || s.positions[0].index == ids.Index(changes.ThroughIndex) && f.current.tryAdd(s)
+			return s.feed != f || s.cohort != nil || s.positions[0].index == ids.Index(changes.ThroughIndex) && f.current.tryAdd(s)
 		})
 	}
 }

@@ -51,13 +51,12 @@ type Hub struct {
 	// queries has those in flight, by ID.
 	queries map[uint64]sentQuery
 
-	// changes is the reply that is being applied, and resultCount the number of its results.
-	changes     changeBatch
-	resultCount int
-	// receivers have undelivered results. lastResponse is the latest of those, which the next watcher may share.
-	receivers                  []*Receiver
-	lastResponse               []byte
-	cursorBuffer, fieldsBuffer []byte
+	// changes is the reply that is being applied, and responseCount the number of its responses.
+	changes       changeBatch
+	responseCount int
+	// readyStreams have a batch, and a call that waits for it.
+	readyStreams               []*Stream
+	cursorBuffer, eventsBuffer []byte
 }
 
 type sentQuery struct {
@@ -68,11 +67,11 @@ type sentQuery struct {
 // NewHub returns a Hub without watchers.
 func NewHub(options Options) *Hub {
 	h := &Hub{Options: options, feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}}
-	h.queue = env.NewBatchQueue(options.Runtime, h.deliverResults)
+	h.queue = env.NewBatchQueue(options.Runtime, h.deliverBatches)
 	return h
 }
 
-// Open returns a watcher, which starts with the first Receiver.RequestResults. request must not change. An error is a gRPC status.
+// Open returns a watcher, which starts with Stream.Add, or with its first Next. request must not change. An error is a gRPC status.
 func (h *Hub) Open(request *pb.WatchRequest) (*Watcher, error) {
 	bounds := &pb.Request{Scan: &pb.ScanRequest{Start: request.Start, End: request.End}}
 	if err := cmp.Or(bounds.Validate(), pb.ValidateKnownFields(request)); err != nil {
@@ -121,4 +120,14 @@ func (h *Hub) assignFeed(s *subscription, key feedKey) {
 	if s.feed != f {
 		s.feed, f.subscriptions, f.isSorted = f, append(f.subscriptions, s), false
 	}
+}
+
+// encodeResponse copies events, which are encoded.
+func (h *Hub) encodeResponse(events []byte, codec cursorCodec, reached positions, completeBefore ids.Timestamp) []byte {
+	h.cursorBuffer = codec.encode(h.cursorBuffer, reached)
+	fields := pb.WatchResponse{Cursor: h.cursorBuffer, Established: reached.isStarted(), CompleteBeforeMicros: int64(completeBefore)}
+	response := make([]byte, len(events)+fields.SizeVT())
+	copy(response, events)
+	_, _ = fields.MarshalToSizedBufferVT(response) // cannot fail, and fills the end
+	return response
 }

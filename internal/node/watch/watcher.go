@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -18,7 +16,7 @@ import (
 )
 
 const (
-	// A watcher is suspended once maxPendingBytes of events wait for the request for its next result.
+	// A watcher is suspended once maxPendingBytes of events wait for its stream.
 	// It gives those up after maxPendingDuration, so that one that has stalled holds no memory.
 	maxPendingBytes    = 2 << 20
 	maxPendingDuration = 2 * time.Second
@@ -30,13 +28,20 @@ var errNoMemory = status.Error(codes.ResourceExhausted, "the node has no memory 
 
 // Watcher is one watch. Its methods are safe for concurrent use.
 type Watcher struct {
-	// ID is the caller's to set, before it requests a result.
-	ID uint64
-
 	hub       *Hub
 	codec     cursorCodec
 	startKind peerpb.WatchQuery_Kind
 	account   *budget.Account
+
+	stream *Stream
+	id     uint64
+	window window
+	// grantedCost, unless it is zero, is the allowance with which a cohort responds in the watcher's place.
+	grantedCost int
+	// isBlocked means that stream.blocked has the watcher.
+	isBlocked bool
+	// isEnded means that no update follows.
+	isEnded bool
 
 	// Exactly one of these is set. subscriptions is in key order.
 	subscriptions []*subscription
@@ -45,12 +50,10 @@ type Watcher struct {
 	// pending has the encoded events that the positions include, and delivered does not.
 	pending    []byte
 	isTimerSet bool
-	receiver   *Receiver
 	err        error
 
-	// These describe the last response. deliveredBytes is zero once the caller is done with it.
+	// These describe the last response.
 	delivered      positions
-	deliveredBytes int
 	deliveryTime   time.Duration
 	isEstablished  bool
 	completeBefore ids.Timestamp
@@ -61,31 +64,73 @@ type subscription struct {
 	watcher *Watcher
 	// feed is nil once the subscription has ended.
 	feed *feed
-	// cohortSet, if set, may have advanced beyond positions and logTime.
-	cohortSet *cohortSet
+	// cohort, if set, is in feed.current, which may have advanced beyond positions and logTime.
+	cohort    *cohort
 	positions positions
 	logTime   ids.Timestamp
 	search    sourceSearch
 }
 
-func (w *Watcher) requestResult(receiver *Receiver, now time.Duration) {
-	w.receiver, w.deliveredBytes = receiver, 0
-	if w.account.Set(len(w.pending)); w.suspendedAt != nil && w.err == nil {
-		w.subscribe()
-	}
-	w.respond(now)
+// Next is for a watcher that has a call to itself, and is not added to a Stream. It calls receiver, which must not block, with
+// the next encoded pb.WatchResponse, or the gRPC status that ended the watch. The caller must be done with the previous one.
+func (w *Watcher) Next(receiver func(response []byte, err error)) {
+	w.hub.queue.Post(func() {
+		if w.stream == nil {
+			w.stream = &Stream{hub: w.hub, account: w.hub.Memory.NewAccount(), windowCost: exclusiveWindowCost}
+		}
+		now := w.hub.Runtime.Elapsed()
+		w.stream.requestBatch(func(updates []Update) { receiver(updates[0].Response, updates[0].Err) }, now)
+		w.window = window{}
+		w.resume(now)
+	})
+}
+
+// Acknowledge takes the Cost of an Update that the client has processed.
+func (w *Watcher) Acknowledge(cost uint32) {
+	w.hub.queue.Post(func() {
+		w.window.unacknowledgedCost = max(w.window.unacknowledgedCost-int(cost), w.window.unreportedCost)
+		w.resume(w.hub.Runtime.Elapsed())
+	})
 }
 
 // Close ends the watch.
 func (w *Watcher) Close() {
-	w.hub.queue.Post(func() { w.fail(status.Error(codes.Canceled, "the watch is closed")) })
+	w.hub.queue.Post(func() {
+		w.releaseEvents()
+		if w.isEnded = true; w.stream != nil && w.stream.windowCost == exclusiveWindowCost {
+			w.stream.discardUpdates()
+		}
+	})
+}
+
+func (w *Watcher) releaseEvents() {
+	w.suspend()
+	w.pending = nil
+	w.account.Close()
 }
 
 func (w *Watcher) fail(err error) {
-	w.suspend()
-	w.err, w.pending = cmp.Or(w.err, err), nil
-	w.account.Close()
+	w.releaseEvents()
+	w.err = cmp.Or(w.err, err)
 	w.respond(w.hub.Runtime.Elapsed())
+}
+
+// checkRoom reports whether the window and the stream can take a response. If not, resume is called once they may.
+func (w *Watcher) checkRoom() bool {
+	if w.isEnded || w.isBlocked || w.window.unacknowledgedCost >= w.stream.windowCost {
+		return false
+	}
+	if w.isBlocked = !w.stream.hasRoom(); w.isBlocked {
+		w.stream.blocked = append(w.stream.blocked, w)
+	}
+	return !w.isBlocked
+}
+
+func (w *Watcher) resume(now time.Duration) {
+	if w.suspendedAt != nil && w.err == nil && w.checkRoom() {
+		w.subscribe()
+	}
+	w.respond(now)
 }
 
 func (w *Watcher) subscribe() {
@@ -150,7 +195,9 @@ func (w *Watcher) listPositions(buffer positions) positions {
 func (w *Watcher) suspend() {
 	w.suspendedAt = w.listPositions(nil)
 	for _, s := range w.subscriptions {
-		s.feed = nil
+		if s.feed = nil; s.cohort != nil {
+			s.cohort.hasEndedMembers = true
+		}
 	}
 	w.subscriptions = nil
 }
@@ -158,11 +205,13 @@ func (w *Watcher) suspend() {
 // addEvents reports whether the watcher has taken events. If not, its subscriptions have ended.
 func (w *Watcher) addEvents(events []byte) bool {
 	byteCount := len(events)
-	switch isIdle := len(w.pending)+w.deliveredBytes == 0; {
+	switch isIdle := len(w.pending) == 0; {
 	case byteCount == 0:
 		return true
 	case isIdle && !w.account.CanKeep(byteCount):
-		w.fail(errNoMemory)
+		if w.suspend(); w.checkRoom() { // Nothing would resume it.
+			w.fail(errNoMemory)
+		}
 		return false
 	case !isIdle && (len(w.pending) >= maxPendingBytes || !w.account.HasRoom(byteCount)):
 		w.suspend()
@@ -181,26 +230,25 @@ func (w *Watcher) discardIfStalled() {
 	if w.isTimerSet = false; len(w.pending) > 0 && w.hub.Runtime.Elapsed()-w.deliveryTime >= maxPendingDuration {
 		w.suspend()
 		w.suspendedAt, w.pending = w.delivered, nil
-		w.account.Set(w.deliveredBytes)
+		w.account.Set(0)
 	}
 	w.respond(w.hub.Runtime.Elapsed())
 }
 
-// respond answers a waiting request, if there is anything to tell.
+// respond adds an update to the stream, if there is anything to tell.
 func (w *Watcher) respond(now time.Duration) {
-	receiver := w.receiver
 	switch {
-	case receiver == nil:
+	case w.err == nil && len(w.pending) == 0 && (w.grantedCost > 0 || w.isEstablished && now-w.deliveryTime < progressInterval):
+		return
+	case !w.checkRoom():
 		if len(w.pending) > 0 && !w.isTimerSet {
 			w.isTimerSet = true
 			w.hub.postAfter(maxPendingDuration, w.discardIfStalled)
 		}
 		return
 	case w.err != nil:
-		w.receiver = nil
-		w.hub.addResult(receiver, Result{Watcher: w, WatcherID: w.ID, Err: w.err})
-		return
-	case len(w.pending) == 0 && w.isEstablished && now-w.deliveryTime < progressInterval:
+		w.isEnded = true
+		w.stream.addUpdate(Update{WatchID: w.id, Err: w.err})
 		return
 	}
 	logTime := w.findOldestLogTime()
@@ -208,23 +256,11 @@ func (w *Watcher) respond(now time.Duration) {
 		return
 	}
 	w.delivered, w.completeBefore = w.listPositions(w.delivered), max(w.completeBefore, logTime)
-	w.isEstablished = w.delivered.getOldest().index != 0
-	w.hub.addResult(receiver, Result{Watcher: w, WatcherID: w.ID, Response: w.encodeResponse()})
-	w.receiver, w.pending, w.deliveredBytes, w.deliveryTime = nil, nil, len(w.pending), now
-}
-
-// encodeResponse returns one copy for consecutive watchers with equal responses.
-func (w *Watcher) encodeResponse() []byte {
-	h := w.hub
-	h.cursorBuffer = w.codec.encode(h.cursorBuffer, w.delivered)
-	fields := pb.WatchResponse{Cursor: h.cursorBuffer, Established: w.isEstablished, CompleteBeforeMicros: int64(w.completeBefore)}
-	size := fields.SizeVT()
-	h.fieldsBuffer = slices.Grow(h.fieldsBuffer[:0], size)[:size]
-	_, _ = fields.MarshalToSizedBufferVT(h.fieldsBuffer) // cannot fail
-	if events, hasFields := bytes.CutSuffix(h.lastResponse, h.fieldsBuffer); !hasFields || !bytes.Equal(events, w.pending) {
-		h.lastResponse = slices.Concat(w.pending, h.fieldsBuffer)
-	}
-	return h.lastResponse
+	response := w.hub.encodeResponse(w.pending, w.codec, w.delivered, w.completeBefore)
+	w.pending, w.deliveryTime, w.isEstablished = nil, now, w.delivered.isStarted()
+	w.account.Set(0)
+	w.hub.responseCount++
+	w.stream.addUpdate(Update{WatchID: w.id, Response: response, Cost: w.window.addCost(getResponseCost(response), w.stream.windowCost)})
 }
 
 // findOldestLogTime returns zero unless every subscription has had a reply.
