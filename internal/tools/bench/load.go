@@ -65,6 +65,11 @@ func (r *run) offerLoad(ctx context.Context, result *Result) error {
 
 // runEvents runs the splits, faults and reconnection, each at its time.
 func (r *run) runEvents(ctx context.Context, result *Result) error {
+	if r.options.InitialPartCount > 1 {
+		if err := r.splitBeforeSurge(ctx, r.onSales.sales[0]); err != nil {
+			return err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	if !r.options.NoSplit {
 		faults := r.options.Faults

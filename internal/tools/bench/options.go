@@ -67,6 +67,8 @@ type Options struct {
 	// AllowSlowSeconds makes FindCapacity limit only the p99 of the whole surge.
 	AllowSlowSeconds bool
 
+	// InitialPartCount, if above 1, is the number of shards that the first sale has when the surge begins.
+	InitialPartCount uint32
 	// PartCount is the number of children to ask for; zero means 2.
 	PartCount          uint32
 	NoSplit            bool
@@ -198,6 +200,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--interface is %q; expected one of %s", o.Interface, strings.Join(ListInterfaceNames(), ", "))
 	case o.Interface != interfaceStream && o.NaiveClients:
 		return errors.New("--naive-clients needs --interface stream, because the other clients do not retry")
+	case o.InitialPartCount > pb.MaxSplitChildren || o.InitialPartCount > 1 && o.SurgeAt < 2*time.Second:
+		return fmt.Errorf("--initial-parts is %d; expected at most %d, and a --surge-at of at least 2s", o.InitialPartCount, pb.MaxSplitChildren)
 	case o.PartCount == 1 || o.PartCount > pb.MaxSplitChildren:
 		return fmt.Errorf("--parts is %d; expected 2 to %d", o.PartCount, pb.MaxSplitChildren)
 	}

@@ -35,6 +35,22 @@ const (
 	SplitTimedOut  = "timed_out"
 )
 
+// splitBeforeSurge divides sale by the load of the base rate. The result does not list this split.
+func (r *run) splitBeforeSurge(ctx context.Context, sale *workload.Sale) error {
+	if err := sleepFor(ctx, r.options.SurgeAt/2-r.getTime()); err != nil {
+		return err
+	}
+	split := &SplitResult{start: r.getTime(), State: SplitRefused}
+	route, err := r.beginSplit(ctx, sale, split, r.options.InitialPartCount)
+	if route != nil {
+		err = r.followSplit(ctx, split)
+	}
+	if err == nil && split.State != SplitCompleted {
+		return fmt.Errorf("the split for --initial-parts has the state %s: %s", split.State, split.Reason)
+	}
+	return err
+}
+
 // runSplits splits the busiest shard of sale, once for each fault and at least once.
 func (r *run) runSplits(ctx context.Context, sale *workload.Sale, faults []string) error {
 	if err := sleepFor(ctx, r.options.SplitAt-r.getTime()); err != nil {
@@ -42,7 +58,7 @@ func (r *run) runSplits(ctx context.Context, sale *workload.Sale, faults []strin
 	}
 	for round := range max(1, len(faults)) {
 		split := &SplitResult{start: r.getTime(), State: SplitRefused}
-		route, err := r.beginSplit(ctx, sale, split)
+		route, err := r.beginSplit(ctx, sale, split, r.options.PartCount)
 		if err != nil {
 			return err
 		}
@@ -79,7 +95,7 @@ func (r *run) runSplits(ctx context.Context, sale *workload.Sale, faults []strin
 
 // beginSplit starts a split of the sale's busiest shard, or adopts one that is
 // running, and returns the parent's route. That is nil if the shard refused.
-func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitResult) (*pb.Route, error) {
+func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitResult, partCount uint32) (*pb.Route, error) {
 	needsKey := false
 	for deadline := split.start + splitBeginTimeout; r.getTime() < deadline; {
 		shard, err := r.cluster.findBusiestShard(ctx, sale.GetRange())
@@ -94,7 +110,7 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 			if needsKey {
 				request.Key = sale.FindMiddleKey(shard.Route.Shard.Range())
 			} else {
-				request.PartCount = r.options.PartCount
+				request.PartCount = partCount
 			}
 			var response *pb.SplitShardResponse
 			response, err = r.cluster.admin.SplitShard(ctx, request)

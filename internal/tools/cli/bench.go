@@ -114,6 +114,7 @@ func (f *onSaleFlags) addLoadFlags(flags *pflag.FlagSet) {
 func (f *onSaleFlags) addSplitFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.SplitAt, "split-at", 0, "when to split (default two fifths of --duration)")
 	flags.BoolVar(&f.NoSplit, "no-split", false, "request no split; automatic ones may still happen")
+	flags.Uint32Var(&f.InitialPartCount, "initial-parts", 1, "shards into which the first on-sale is split halfway to --surge-at")
 	flags.Uint32Var(&f.PartCount, "parts", 0, "number of children of each split (default 2)")
 	flags.StringVar(&f.cut, "cut", "link", "how the split cuts its snapshot: link or copy")
 	flags.Var((*byteSize)(&f.CopyBytesPerSecond), "copy-rate", "bytes per second of a copy cut (default the node's)")
