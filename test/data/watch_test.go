@@ -111,7 +111,7 @@ func TestStalledWatchDelaysNoOtherOfItsClient(t *testing.T) {
 		}
 	}
 	var stalled []func(uint64)
-	for range 8 { // Each selects one of three nodes.
+	for range 8 {
 		stalled = append(stalled, startWatch())
 	}
 	prompt, versions := startWatch(), make([]uint64, writeCount)

@@ -30,6 +30,8 @@ type incarnation struct {
 	mayFail bool
 	// isMachineRestored means that the generation counter has changed since the process started.
 	isMachineRestored bool
+	// watchCall is nil until a Watcher needs it.
+	watchCall *watchCall
 }
 
 // Send implements node.Network.

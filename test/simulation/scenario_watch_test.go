@@ -285,12 +285,16 @@ func runWatchers(t *testing.T, options Options, injectFaults func(*Cluster)) {
 		if first := c.Rand().IntN(partitionCount); count >= 2 {
 			request.Start, request.End = []byte(formatPartition(first)+"b"), []byte(formatPartition(first+1+c.Rand().IntN(8))+"i")
 		}
-		w := c.NewWatcher(request)
-		w.MayMeetLocks, w.ProcessingTime = hasTransactions, drawElement(c, []time.Duration{0, 0, 100 * time.Millisecond, 3 * time.Second})
-		for range 3 {
-			c.After(c.DrawDuration(0, faultDuration), w.Connect)
+		// Equal requests on one node share their responses.
+		for copyIndex := range 1 + count/6*3 {
+			w := c.NewWatcher(request.CloneVT())
+			w.MayMeetLocks, w.IsMultiplexed = hasTransactions, count == 1 || copyIndex > 0
+			w.ProcessingTime = drawElement(c, []time.Duration{0, 0, 100 * time.Millisecond, 3 * time.Second})
+			for range 3 {
+				c.After(c.DrawDuration(0, faultDuration), w.Connect)
+			}
+			watchers = append(watchers, w)
 		}
-		watchers = append(watchers, w)
 	}
 	hasFilledDisk := false
 	c.repeat(100*time.Millisecond, &c.isHealed, func() {

@@ -23,6 +23,8 @@ type Watcher struct {
 	Gateway *Machine
 	// ProcessingTime is the time from each response to the request for the next.
 	ProcessingTime time.Duration
+	// IsMultiplexed uses the node's watchCall. ProcessingTime then delays the acknowledgements.
+	IsMultiplexed bool
 	// MayMeetLocks allows for a transaction that replaces a record which expired under its lock.
 	MayMeetLocks bool
 
@@ -72,7 +74,23 @@ func (w *Watcher) Connect() {
 		}
 		process := m.running
 		w.disconnect = func() { callProcess(process, opened.Close) }
-		w.requestResponse(process, opened)
+		if w.IsMultiplexed {
+			w.joinWatchCall(process, opened)
+		} else {
+			w.requestResponse(process, opened)
+		}
+	})
+}
+
+func (w *Watcher) joinWatchCall(process *incarnation, opened *watch.Watcher) {
+	step := w.stepCount
+	process.getWatchCall().addWatch(opened, func(update watch.Update) {
+		if w.stepCount != step || process.isDead || !w.receiveResponse(update.Response, update.Err) {
+			return
+		}
+		if step = w.startSilenceTimer(); update.Cost > 0 {
+			w.cluster.After(w.ProcessingTime, func() { callProcess(process, func() { opened.Acknowledge(update.Cost) }) })
+		}
 	})
 }
 
@@ -98,17 +116,10 @@ func (w *Watcher) startSilenceTimer() (step int) {
 func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 	c, step := w.cluster, w.stepCount
 	opened.Next(func(encoded []byte, err error) {
-		response := &pb.WatchResponse{}
-		err = cmp.Or(err, response.UnmarshalVT(encoded))
 		c.After(c.DrawDuration(minLinkDelay, maxLinkDelay), func() {
-			if w.stepCount != step || process.isDead {
+			if w.stepCount != step || process.isDead || !w.receiveResponse(encoded, err) {
 				return
 			}
-			if w.Err = err; err != nil {
-				w.Disconnect()
-				return
-			}
-			w.recordResponse(response)
 			next := w.startSilenceTimer()
 			c.After(w.ProcessingTime, func() {
 				callProcess(process, func() {
@@ -121,7 +132,13 @@ func (w *Watcher) requestResponse(process *incarnation, opened *watch.Watcher) {
 	})
 }
 
-func (w *Watcher) recordResponse(response *pb.WatchResponse) {
+// receiveResponse reports whether the watch continues.
+func (w *Watcher) receiveResponse(encoded []byte, err error) bool {
+	response := &pb.WatchResponse{}
+	if w.Err = cmp.Or(err, response.UnmarshalVT(encoded)); w.Err != nil {
+		w.Disconnect()
+		return false
+	}
 	w.stepCount++
 	w.timeoutCount = 0
 	for _, event := range divideEvents(response.Events) {
@@ -132,6 +149,7 @@ func (w *Watcher) recordResponse(response *pb.WatchResponse) {
 	}
 	w.request.Cursor, w.IsEstablished = response.Cursor, response.Established
 	w.CompleteBefore = max(w.CompleteBefore, ids.Timestamp(response.CompleteBeforeMicros))
+	return true
 }
 
 // Check waits until the watch has reached the present, at which no write or expiry may be pending. It fails the test unless

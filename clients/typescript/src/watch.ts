@@ -71,7 +71,12 @@ class WatchStream {
     this.#connection = connection;
     this.#stream = connection.openStream(pb.WATCH_MANY_METHOD, pb.WatchBatch);
     this.#stream.on("data", ({ updates = [] }: pb.WatchBatch) => {
-      for (const update of updates) this.#queues.get(update.watchId)?.push(update);
+      let lastResponse: pb.WatchUpdate["response"];
+      for (const update of updates) {
+        // An update omits a response that equals the last one in its batch.
+        if (update.response?.length) lastResponse = update.response;
+        this.#queues.get(update.watchId)?.push({ ...update, response: lastResponse });
+      }
     });
     this.#stream.on("error", (error: ServiceError) => this.#end(error.code, error.details));
     this.#stream.on("end", () => this.#end(status.UNAVAILABLE, "the node has ended the stream"));

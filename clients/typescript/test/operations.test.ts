@@ -205,6 +205,20 @@ test("a watch yields each kind of event, and resumes from a cursor", async () =>
   assert.deepEqual(second.events, ["delete watch/7#a ", "deleteRange watch/7# ", "put watch/7#b held", "expire watch/7#b held"]);
 });
 
+test("watches of one range each get the responses that the node sends once", async () => {
+  const watches = [store.watch({ prefix: "shared/" }), store.watch({ prefix: "shared/" })];
+  for (const watch of watches) while (!(await watch.next()).value?.established);
+  for (let index = 0; index < 5; index++) {
+    await store.put(`shared/${index}`, "");
+    for (const watch of watches) {
+      let changes = (await watch.next()).value;
+      while (changes?.established && changes.events.length === 0) changes = (await watch.next()).value;
+      assert.equal(changes?.events[0]?.key.toString(), `shared/${index}`);
+    }
+  }
+  for (const watch of watches) await watch.return();
+});
+
 test("a signal or close ends a watch, and close waits for pending writes", async (context) => {
   const other = await connect(context, { endpoints: cluster.endpoints });
   const controller = new AbortController();
