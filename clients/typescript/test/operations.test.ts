@@ -206,7 +206,7 @@ test("a watch yields each kind of event, and resumes from a cursor", async () =>
 });
 
 test("watches of one range each get the responses that the node sends once", async () => {
-  const watches = [store.watch({ prefix: "shared/" }), store.watch({ prefix: "shared/" })];
+  const watches = Array.from({ length: 5 }, () => store.watch({ prefix: "shared/" }));
   for (const watch of watches) while (!(await watch.next()).value?.established);
   for (let index = 0; index < 5; index++) {
     await store.put(`shared/${index}`, "");
