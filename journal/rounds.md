@@ -147,7 +147,7 @@ The first rule overlapped them until pings were known to queue, so a sudden dela
 
 ## Where the rest goes
 
-`perf` with the kernel, in us a write, one run each. **All three targets are missed, and no change below is built.**
+`perf` with the kernel, in us a write, one run each. This was before the next three sections.
 
 | | Six nodes of 1 core, 21 shards at 1,000/s | Three of 4 cores, 16 at 2,000/s | At 200/s |
 |---|---|---|---|
@@ -161,6 +161,54 @@ The first rule overlapped them until pings were known to queue, so a sudden dela
 | All, with the rest; target | 79; 43 | 84; 35 | 692; 200 |
 
 The monitor thread is down to 2 to 4%. On several cores, the cost is that a round spreads over threads. Nodes of **one** core take 43 us for about the second column's rate on 11 shards, and 229 for the third's, at the same 8 ms; at 16 ms, 32 and 150. On two cores at 200/s and 16 ms, `GOMAXPROCS=1` alone gave 190 us instead of 344. So the next step is one worker for a round's tasks, with more only behind a backlog or a blocked task. It would gain little on one core, where pings are half of the peers' frames.
+
+## The fewest processors that keep up
+
+Three nodes of four cores with 16 shards at 2,000 writes/s, one run each. The rows marked with a star ran under `perf`, which adds most where threads switch.
+
+| Processors | Event loops | Interval, ms | CPU, us | Switches | p50 / p99, ms |
+|---|---|---|---|---|---|
+| 4* | 3 | 8 | 107 | 0.92 | 9.9 / 16 |
+| 4 | 3 | 16 | 54 | 0.51 | 14 / 24 |
+| 2 | 1 | 16 | 44 | 0.34 | 14 / 24 |
+| 1 | 1 | 8 | 48 | 0.33 | 9.9 / 16, and one second of 61 |
+| 1* | 1 | 16 | 39 | 0.21 | 15 / 25 |
+
+So one processor costs no latency at that load, and halves the CPU at 8 ms.
+
+**Two designs.** A run queue in `env.System` would keep tasks on one worker. But each peer's reader and writer, the event loops and every timer are goroutines too, and each wakes a thread when it readies another. They would all have to move into that worker, with a watchdog for tasks that block on a file. It was not built. `platform/maxprocs` lowers `GOMAXPROCS` instead, which covers every goroutine and leaves blocked calls to the runtime. It lifts the limit whole at the first sign of saturation.
+
+What that needed:
+
+- **A collection holds the lock that `GOMAXPROCS` takes**, so a surge that began during one would stay on one processor. The node therefore lifts the limit and collects just before the runtime would. The first threshold, 65% of the headroom, was the safe one by the runtime's pacer. On the fleet it made the runtime release pages that the next full cycle needed, and populating them took 3 to 9% of the CPU instead of 0.5 to 1.6%. It is now 88%, which has not run there. A cycle takes about 0.1 s of CPU with 700 MiB live.
+- **Frequent bursts** would each meet one processor. After a lift, the limit is twice as high for 4 s.
+- **Page faults ahead of the heap** now hold no processor. Their CPU still counts, so a growing heap keeps a node at two.
+- **`ioctl` and `getsockopt`** woke the monitor thread, which took 6.5% of a node on one processor. As raw calls, it takes 1.4 to 2.2%.
+- **A node's event loops share one round**, so that each shard gets one batch. That was not measured alone.
+
+## Gateways
+
+The first run of [the fleet](fleet.md) gained nothing from rounds. Its 5,000 light clients send everything through gateways, and there were two causes.
+
+- A node received just under the 11,000 requests a second that made four cores busy, so its rounds were 2 ms apart: 21 requests for 23 peers. The threshold no longer depends on the cores.
+- Only clients were paced. A leader served each gateway's forward on arrival, with pings, an entry and a sync. Now it takes forwarded calls at 3/8 and 7/8 of a round, or once a shard has 128.
+
+Six nodes of two shared cores, with 32 shards at 700 writes/s from 1,000 clients; one run each. Rates are of one node.
+
+| Leaders take forwards | Entries/s | Syncs/s | CPU, us | p50 / p99, ms |
+|---|---|---|---|---|
+| On arrival | 863 | 482 | 168 | 18 / 36 |
+| Twice a round | 362 | 211 | 136 | 24 / 50 |
+
+**That costs 6 ms.** Pacing the peers' sockets in event loops would also save a wake-up for each frame, about 2 us a write by estimate, but would delay replies and hot shards too.
+
+The fleet then took 105 us instead of 122, while its hosts took up to 2.2 of a node's 4 cores. A shard made 80 to 130 entries a second. Its 4.1 packets are the machine's, and include the tunnel's own TCP: one machine sent 457 MB for 121 MB of peer messages, and 412,000 segments for at most 226,000 messages and responses, or 2.3 a write.
+
+**A client that has one request in a round needs a packet for it**, and a read and a write of its socket. With the hop's decoding and matching, those are costs of each write, which no interval lowers. In a profile of eight nodes they were 30% of the CPU, and no Go function had over 1.6%.
+
+## Pings share the heartbeats' frames
+
+Beside 256 KiB/s of entries, pings had a connection of their own, so a round had six frames for each peer and direction instead of four. A ping now uses the control lane once the peer has acknowledged the last append. The kernel's count of unsent bytes would be simpler, but misses a proxy's queue.
 
 ## One round trip for a hold
 
