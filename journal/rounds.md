@@ -122,6 +122,10 @@ Without rounds, a core is 60% busy at those 2,200 requests/s, and 85% at 4,000. 
 
 A paced node now also quarters its interval for 64 ms, every 4 s and whenever its rate falls by a fifth, and stops pacing if the rate then rises. At 1,000 writes/s on 11 shards that costs nothing visible: 70, 85, 80 us before, and 77, 77, 72 after, although one run had a median of 29 ms instead of 15 to 17. Its gain is shown only in the package's model. 512 callers from the start made 53, 44, 122 thousand writes/s before and 38, 62, 112 after, which is the machine's noise.
 
+### What is left of PACE-1
+
+Blocking callers beside a steady load still wait for its rounds. A node could read their sockets at once, but each such request is a round of its own, with pings, an entry, three syncs and cold wake-ups. Without rounds, that costs about 1 ms of the cluster's CPU (7502f6a at 200 writes/s a shard). Four callers at 3 ms would so use 1.3 cores, as much as 25,000 paced writes a second. The wait is the price of rounds, and stays.
+
 ## Transactions
 
 Only a transaction's intake waits for a round. On three one-core nodes and tmpfs, 500 checkouts/s over three shards ran beside 6,000 writes/s of the default mix on 12 others, with rounds of 16 ms.

@@ -1,12 +1,14 @@
 package rounds
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const timeStep = 50 * time.Microsecond
@@ -120,6 +122,15 @@ func TestBlockingCallersEndPacingOfEarlierLoad(t *testing.T) {
 		m.missesProbes = true
 		require.Greater(t, m.runClosedLoop(200, 3*time.Millisecond), minShare, "after %v requests a second", earlierRate)
 	}
+}
+
+// A blocking caller's request that arrives just after a round waits for the next.
+func TestKnownBugBlockingCallerWaitsForRoundsOfSteadyLoad(t *testing.T) {
+	m := newLoadModel(1, 8)
+	m.runOpenLoop(5000, 2*time.Second)
+	start, _ := m.ScheduleRound(m.now)
+	wait := start.Sub(m.now)
+	knownbugs.ExpectFailure(t, "PACE-1", wait > minInterval, fmt.Sprint("a request waits for ", wait))
 }
 
 func TestOpenLoopStaysPacedIfItsRateFallsLater(t *testing.T) {
