@@ -24,13 +24,24 @@ A Node.js ticketing service needed 135 lines for a client. Unary calls did 3,300
 | Encoded once, when the call is made | 52, 56, 67 | 22, 20, 18 |
 | And no `async` function suspended while the write is pending | 63, 66, 73 | 19, 18, 16 |
 
-The first guess was that encoding would dominate. It is under a tenth; the garbage collector was a third, because every object of a pending call survives a scavenge. The second version gained little, since the suspended function still held the transaction's objects. The collector still takes a fifth: one run with `--no-allocation-site-pretenuring` did 85 thousand.
+The first guess was that encoding would dominate. It is under a tenth; the garbage collector was a third, because every object of a pending call survives a scavenge. The second version gained little, since the suspended function still held the transaction's objects.
+
+Three later runs of the third version did 61, 52 and 70 thousand, too near the target of 60. `--trace-gc-nvp` showed 1,500 bytes promoted for each write, more than a pending call holds. The `Map` of attempts was the cause, probably because its discarded tables, once promoted, keep every call that they held. With an array of slots, 380 bytes are promoted. Alternating again, in runs of 8 s on a quieter machine:
+
+| Attempts in | Thousand holds/s | us of CPU each |
+|---|---|---|
+| A `Map` | 85, 90, 86 | 14, 13, 14 |
+| Slots | 100, 97, 114 | 10, 11, 9 |
+
+Copying each encoded request into Node.js's buffer pool, and clearing a finished call's timer, gained nothing.
 
 With half of the holds in conflict, the second version did 44 thousand/s, and a profile showed the stack traces. The third, whose `ConflictError` has none, did 62 thousand.
 
+A caller that starts 100,000 writes in one turn of the event loop, with a timeout of 1 s, gets none through: the turn itself outlasts the timeout. With the default timeout, none failed.
+
 ## Failover
 
-The limit of 0.4 s of silence must grow, or a request that takes longer than that to upload would move for ever. At first it doubled with each failover, and the third freeze in a row paused writes for 1.1 to 1.3 s. Now it doubles only if a request has moved before.
+The limit of 0.4 s of silence must grow, or a request that takes longer than that to upload would move for ever. At first it doubled with each failover, and the third freeze in a row paused writes for 1.1 to 1.3 s. Now it doubles only if a request has moved before, and the longest of 18 pauses was 704 ms. A slow link has not been tried.
 
 ## What the recorder found
 
