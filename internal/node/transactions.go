@@ -26,7 +26,7 @@ func (n *Node) newTransactionService() *transactions.Service {
 	findShard := func(key []byte) ids.ShardID { return n.routes.Lookup(key).GetShard().ShardID() }
 	return transactions.New(transactions.Options{
 		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
-		CheckEnabled: n.checkTransactionsEnabled, FindShard: findShard,
+		CheckEnabled: n.checkTransactionsEnabled, FindShard: findShard, CountWithheld: n.gateway.CountWithheld,
 		FindTable: func(key []byte) *txntable.Applied {
 			if local := n.replicas.get(findShard(key)); local != nil && isServingLeader(local.View()) {
 				return local.GetTxnTable()

@@ -49,6 +49,10 @@ type gatewayLoad struct {
 }
 
 func (s *scenario) startSurge(writesPerSecond int, timeout time.Duration) *gatewayLoad {
+	return s.startRequests(writesPerSecond, timeout, func() *pb.Request { return NewPut(fmt.Sprintf("p%02d#surge", s.Rand().IntN(16)), "1") })
+}
+
+func (s *scenario) startRequests(writesPerSecond int, timeout time.Duration, newRequest func() *pb.Request) *gatewayLoad {
 	const interval = 5 * time.Millisecond
 	load := &gatewayLoad{outcomeCounts: map[pb.Outcome]int{}}
 	var sendBatch func(m *Machine)
@@ -58,7 +62,7 @@ func (s *scenario) startSurge(writesPerSecond int, timeout time.Duration) *gatew
 		}
 		requests, start := make([]*pb.Request, writesPerSecond/int(time.Second/interval)/(len(s.Machines)-1)), s.Elapsed()
 		for index := range requests {
-			requests[index] = NewPut(fmt.Sprintf("p%02d#surge", s.Rand().IntN(16)), "1")
+			requests[index] = newRequest()
 			requests[index].RemainingMs = uint32(timeout.Milliseconds())
 		}
 		load.pendingCount += len(requests)
@@ -102,6 +106,23 @@ func TestOverloadThroughGatewaysKeepsGoodput(t *testing.T) {
 		s.Zero(load.lateCount + load.outcomeCounts[pb.Outcome_OUTCOME_UNKNOWN])
 		s.Equal(term, s.FindRoute(leftKey).Term)
 	}, withNodeCount(6), withUniformDisks)
+}
+
+// The excess waits in the coordinator's window, before any step has reached the gateway.
+func TestShardReportsTheDemandOfQueuedTransactions(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const stepsPerTransaction, stepsPerSecond = 4, 3 * coreWritesPerSecond
+		defer s.limitCore(s.leader)()
+		count := 0
+		load := s.startRequests(stepsPerSecond/stepsPerTransaction, 10*time.Second, func() *pb.Request {
+			count++
+			return addOperations(newDelete(fmt.Sprint("y#", count)), newDelete(fmt.Sprint("z#", count)))
+		})
+		s.RunFor(2 * time.Second)
+		s.InEpsilon(stepsPerSecond, s.getLeaderStatus(s.leader, s.parentID).Load.ArrivalsPerSecond, 0.25)
+		load.isStopped = true
+		s.WaitUntil("the backlog ends", func() bool { return load.pendingCount == 0 })
+	}, withUniformDisks)
 }
 
 func TestOverloadedShardReportsItsDemandAndSplitsPromptly(t *testing.T) {

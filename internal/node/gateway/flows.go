@@ -44,7 +44,7 @@ type flow struct {
 	// latency is that of the last forward that was answered. The next one leaves at nextSendTime or later.
 	latency, nextSendTime time.Duration
 	hasLackedCredit       bool
-	// offeredCount is the number of new calls since the last forward.
+	// offeredCount is the number of new calls since the last forward, plus what CountWithheld has added. A negative rest carries over.
 	offeredCount int
 	// shedCount is the number of writes that ShedWrite has refused since the last tick.
 	shedCount atomic.Int64
@@ -148,8 +148,8 @@ func (f *flow) takeCredit(calls []replica.Call, now time.Duration) batch {
 	for _, c := range calls {
 		f.window.AddInFlight(int(c.(*call).cost))
 	}
-	taken := batch{calls: slices.Clip(calls), flow: f, inFlightCost: f.window.GetInFlightCost(), offeredCount: f.offeredCount}
-	f.offeredCount = 0
+	taken := batch{calls: slices.Clip(calls), flow: f, inFlightCost: f.window.GetInFlightCost(), offeredCount: max(f.offeredCount, 0)}
+	f.offeredCount -= taken.offeredCount
 	return taken
 }
 

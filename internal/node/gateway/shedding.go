@@ -48,3 +48,12 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 	}
 	return nil
 }
+
+// CountWithheld adds writes that wait outside the gateway to the demand that the next forward
+// reports to the leader of key. count is negative for those that no longer wait.
+func (g *Gateway) CountWithheld(key []byte, count int) {
+	route := g.Routes.Lookup(key)
+	g.forwarder.mu.Lock()
+	defer g.forwarder.mu.Unlock()
+	g.forwarder.flows.getFlow(flowKey{ids.NodeID(route.GetLeaderNodeId()), route.GetShard().ShardID(), admission.SmallWrites}).offeredCount += count
+}

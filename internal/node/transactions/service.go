@@ -35,6 +35,8 @@ type Options struct {
 	Queues *budget.Pool
 	// Execute takes each request to its shard, and answers it exactly once.
 	Execute func([]*pb.Request, Responder)
+	// CountWithheld adds writes that Execute has not received to the demand on the shard of key. count may be negative.
+	CountWithheld func(key []byte, count int)
 	// GetClusterTime affects only how soon locks and decisions are removed, and who goes first.
 	GetClusterTime func() ids.Timestamp
 	// CheckEnabled returns nil if the cluster's version allows transactions across partitions.

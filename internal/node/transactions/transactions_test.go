@@ -47,6 +47,7 @@ func newTestNode(t require.TestingT) *testNode {
 	}
 	n.service = New(Options{
 		Runtime: n.scheduler.NewProcess("node"), Queues: budget.NewPool(64 << 20), Execute: n.executeRequests,
+		CountWithheld:  func([]byte, int) {},
 		CheckEnabled:   func() *pb.Failure { return nil },
 		FindShard:      func(key []byte) ids.ShardID { return ids.ShardID(key[0]) },
 		GetClusterTime: n.scheduler.Now, FindTable: func([]byte) *txntable.Applied { return n.table },

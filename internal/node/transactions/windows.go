@@ -11,6 +11,8 @@ import (
 const (
 	// windowStepCount steps in flight to one shard allow 200,000 a second at a commit time of 5 ms.
 	windowStepCount = 1024
+	// Each part of a transaction takes stepsPerPart steps: a prepare and a release, or a commit and a forget.
+	stepsPerPart = 2
 	// expiryInterval bounds how late a queued transaction is refused while no response arrives.
 	expiryInterval = 20 * time.Millisecond
 )
@@ -61,11 +63,24 @@ func (t *windowTable) admitTransaction(added *transaction, hasWaited bool) {
 	for index := range added.parts {
 		w := t.windows[t.sender.FindShard(added.parts[index].partition)]
 		if w != nil && (w.stepCount >= windowStepCount || w.queue != nil && !hasWaited) {
+			if !hasWaited {
+				t.countWithheld(added, stepsPerPart)
+			}
 			t.enqueueTransaction(w, added)
 			return
 		}
 	}
+	if hasWaited {
+		t.countWithheld(added, -stepsPerPart)
+	}
 	added.start()
+}
+
+// countWithheld makes the steps of a queued transaction count as demand when it arrives, and not when it starts.
+func (t *windowTable) countWithheld(queued *transaction, stepCount int) {
+	for index := range queued.parts {
+		t.sender.CountWithheld(queued.parts[index].partition, stepCount)
+	}
 }
 
 func (t *windowTable) enqueueTransaction(w *window, added *transaction) {
