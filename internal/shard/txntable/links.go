@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -44,38 +45,53 @@ func (t *Table) addLink(key, otherKey []byte, version uint64) {
 	}
 }
 
-// decodePendingLinks returns false if data is malformed.
-func decodePendingLinks(data []byte) (links []link, isValid bool) {
-	var pairs [][2]link
+// visitPendingLinks returns false if data is malformed.
+func visitPendingLinks(data []byte, visit func(own, other link)) (isValid bool) {
 	for len(data) > 0 {
 		var pair [2]link
 		version, size := protowire.ConsumeVarint(data)
 		for side := range pair {
 			if size < 0 {
-				return nil, false
+				return false
 			}
 			var end []byte
 			data = data[size:]
 			if end, size = protowire.ConsumeBytes(data); len(end) == 0 {
-				return nil, false
+				return false
 			}
 			if pair[side] = (link{Range: keys.Range{Start: end[:len(end)-1], End: end}, version: version}); len(end) > maxLinkKeyBytes {
 				pair[side].End = keys.PrefixEnd(pair[side].Start)
 			}
 		}
-		data, pairs = data[size:], append(pairs, pair)
+		data = data[size:]
+		visit(pair[0], pair[1])
 	}
-	links = make([]link, len(pairs), len(pairs)+maxLinkCount)
-	for position := range pairs {
-		links[position] = link{pairs[position][0].Range, pairs[position][0].version, pairs[position][1:]}
+	return true
+}
+
+// findCoveringLink takes ascending, disjoint links, and returns nil if none covers keyRange.
+func findCoveringLink(links []link, keyRange keys.Range) *link {
+	index := sort.Search(len(links), func(index int) bool { return bytes.Compare(links[index].Start, keyRange.Start) > 0 }) - 1
+	if index < 0 || !links[index].Covers(keyRange) {
+		return nil
 	}
-	return links, true
+	return &links[index]
 }
 
 // ListLinks returns the links that overlap keyRange, in order.
 func (t *Table) ListLinks(keyRange keys.Range) []*pb.TxnLink {
-	pending, _ := decodePendingLinks(t.pendingLinks) // canApply has validated them.
-	joined := joinLinks(appendLinks(pending, t.links), maxLinkCount)
+	links := appendLinks(nil, t.links)
+	// Most pending links only raise versions, and so need no sorting. canApply has validated them.
+	visitPendingLinks(t.pendingLinks, func(own, other link) {
+		if covering := findCoveringLink(links[:len(t.links)], own.Range); covering != nil {
+			if coveringOther := findCoveringLink(covering.others, other.Range); coveringOther != nil {
+				covering.version, coveringOther.version = max(covering.version, own.version), max(coveringOther.version, own.version)
+				return
+			}
+		}
+		links = append(links, link{own.Range, own.version, []link{other}})
+	})
+	joined := joinLinks(links, maxLinkCount)
 	first, end := findOverlapping(joined, keyRange)
 	return joined[first:end]
 }

@@ -72,8 +72,8 @@ func FuzzDecodePendingLinks(f *testing.F) {
 	table.addLink([]byte("seat#1"), bytes.Repeat([]byte{0xff}, 200), 7)
 	f.Add(table.pendingLinks)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if links, isValid := decodePendingLinks(data); isValid {
-			require.Len(t, joinLinks(links, 1), min(len(data), 1))
+		if visitPendingLinks(data, func(_, _ link) {}) {
+			require.Len(t, joinLinks(appendLinks(nil, (&Table{pendingLinks: data}).ListLinks(keys.Range{})), 1), min(len(data), 1))
 		}
 	})
 }
@@ -84,5 +84,16 @@ func BenchmarkAddLink(b *testing.B) {
 		order, seat := fmt.Appendf(nil, "order/%08d", index), fmt.Appendf(nil, "seat/e42/sec%d#", rand.IntN(500))
 		orders.addLink(order, seat, index)
 		seats.addLink(seat, order, index)
+	}
+}
+
+func BenchmarkAddLinkOfScatteredKeys(b *testing.B) {
+	var table Table
+	partitions := make([][]byte, 1<<16)
+	for index := range partitions {
+		partitions[index] = fmt.Appendf(nil, "e42/%04x/order/%08x", rand.IntN(1024), rand.Uint32())
+	}
+	for index := uint64(0); b.Loop(); index++ {
+		table.addLink(partitions[rand.IntN(len(partitions))], partitions[rand.IntN(len(partitions))], index)
 	}
 }

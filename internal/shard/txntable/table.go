@@ -165,8 +165,7 @@ func (t *Table) canApply(change *statepb.TxnChange) bool {
 		first, end := findOverlapping(t.links, keys.Range{Start: change.Link.Start})
 		return first == end && !change.Link.Range().IsEmpty()
 	case change.PendingLinks != nil:
-		_, isValid := decodePendingLinks(change.PendingLinks)
-		return isValid
+		return visitPendingLinks(change.PendingLinks, func(_, _ link) {})
 	}
 	return change.Release != nil || change.Forget != nil
 }
