@@ -167,7 +167,10 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			MaxOpenFileCount: config.Budget.GetTableFileLimit(), IsPageCacheCold: fs.IsPageCacheCold,
 			IsDiskContended: fs.IsWriteLimited,
 		},
-		Log: raftlog.Options{CacheBytes: config.Budget.LogCacheBytes},
+		Log: raftlog.Options{
+			CacheBytes:   config.Budget.LogCacheBytes,
+			GetSyncDelay: func() time.Duration { return d.pacer.GetSyncDelay(time.Now()) },
+		},
 		Config: replica.Config{
 			// Flushing the oldest rows first gives each shard memory in proportion to its write rate.
 			LogFlushBytes:          config.Budget.MemoryTableBytes / 3,
