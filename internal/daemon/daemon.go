@@ -167,10 +167,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			MaxOpenFileCount: config.Budget.GetTableFileLimit(), IsPageCacheCold: fs.IsPageCacheCold,
 			IsDiskContended: fs.IsWriteLimited,
 		},
-		Log: raftlog.Options{
-			CacheBytes:   config.Budget.LogCacheBytes,
-			GetSyncDelay: func() time.Duration { return d.pacer.GetSyncDelay(time.Now()) },
-		},
+		Log: raftlog.Options{CacheBytes: config.Budget.LogCacheBytes},
 		Config: replica.Config{
 			// Flushing the oldest rows first gives each shard memory in proportion to its write rate.
 			LogFlushBytes:          config.Budget.MemoryTableBytes / 3,

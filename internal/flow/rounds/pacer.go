@@ -18,8 +18,6 @@ const (
 
 	// batchPhase is the share of an interval that a gateway has to read its clients and reach the leaders.
 	batchPhase = 0.375
-	// From minSyncDelayInterval on, syncDelay is a small part of the latency. An idle runtime has no shorter timer.
-	syncDelay, minSyncDelayInterval = time.Millisecond, 8 * time.Millisecond
 
 	// Each window chooses the interval of the next.
 	windowDuration = 16 * maxInterval
@@ -114,30 +112,14 @@ func (p *Pacer) ScheduleRound(now time.Time) (start, probeTime time.Time) {
 // That is batchPhase into each round, when the gateways' forwards have arrived, and again half
 // a round later, which serves late forwards and gateways with wrong clocks.
 func (p *Pacer) GetBatchDelay(now time.Time) time.Duration {
-	interval := p.getCurrentInterval(now)
-	if interval == 0 {
-		return 0
-	}
-	period := interval / 2
-	return period - (time.Duration(now.UnixNano())-time.Duration(batchPhase*float64(interval)))%period
-}
-
-// GetSyncDelay returns how long a sync of the log waits for the entries of the round's other leaders.
-func (p *Pacer) GetSyncDelay(now time.Time) time.Duration {
-	if p.getCurrentInterval(now) < minSyncDelayInterval {
-		return 0
-	}
-	return syncDelay
-}
-
-func (p *Pacer) getCurrentInterval(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// Only ScheduleRound renews the interval, and a node without clients or with a backlog does not call it.
 	if p.interval == 0 || now.Sub(p.windowStart).Abs() > 2*windowDuration {
 		return 0
 	}
-	return p.getRoundInterval()
+	period := p.getRoundInterval() / 2
+	return period - (time.Duration(now.UnixNano())-time.Duration(batchPhase*float64(2*period)))%period
 }
 
 func (p *Pacer) getRoundInterval() time.Duration {

@@ -92,7 +92,6 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 		m := newLoadModel(test.coreCount, test.shardCount)
 		m.runOpenLoop(test.rate, 2*time.Second)
 		require.Equal(t, test.expected, m.interval, "%+v", test)
-		require.Equal(t, test.expected >= minSyncDelayInterval, m.GetSyncDelay(m.now) > 0, "%+v", test)
 		m.runOpenLoop(0, 2*(windowDuration+maxInterval))
 		require.Zero(t, m.interval, "an idle node, after %+v", test)
 	}

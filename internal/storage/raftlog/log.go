@@ -39,8 +39,6 @@ type Options struct {
 	Logger    *slog.Logger
 	// Cork, if set, lets the groups that are at work share a sync, and the frames that follow it.
 	Cork *rounds.Cork
-	// GetSyncDelay, if set, returns how long a sync waits for more records instead. It must not call the Log.
-	GetSyncDelay func() time.Duration
 	// SegmentBytes is the size at which a segment ends. 0 means 16 MiB.
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries kept in memory. 0 means 64 MiB.
@@ -168,18 +166,10 @@ func (l *Log) appendLocked(done func(), writes []Write) {
 
 // postFlush requires l.mu.
 func (l *Log) postFlush() {
-	if l.isFlushPosted {
-		return
+	if !l.isFlushPosted {
+		l.isFlushPosted = true
+		l.options.Cork.DeferFlush(func() { l.writer.queue.Post(l.writer.flushTask) })
 	}
-	l.isFlushPosted = true
-	post := func() { l.writer.queue.Post(l.writer.flushTask) }
-	if l.options.GetSyncDelay != nil {
-		if delay := l.options.GetSyncDelay(); delay > 0 {
-			l.options.Runtime.After(delay, post)
-			return
-		}
-	}
-	l.options.Cork.DeferFlush(post)
 }
 
 // scheduleLazySync requires l.mu.

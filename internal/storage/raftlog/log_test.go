@@ -57,20 +57,6 @@ func TestRecordWithoutCallbackIsSyncedLazily(t *testing.T) {
 	require.Equal(t, Position(1), h.log.SyncedPosition())
 }
 
-func TestRecordsWithinSyncDelayShareOneSync(t *testing.T) {
-	h := newHarness(t, 0)
-	h.options.GetSyncDelay = func() time.Duration { return time.Millisecond }
-	h.openLog()
-	doneCount := 0
-	for shard := range ids.ShardID(2) {
-		h.log.Append(func() { doneCount++ }, Write{Shard: shard, Metadata: []byte{}})
-		require.Zero(t, doneCount)
-		h.runtime.advanceTime(time.Millisecond / 2)
-	}
-	require.Equal(t, 2, doneCount)
-	require.EqualValues(t, 1, h.log.Stats().SyncDurations.Count)
-}
-
 func TestEntryReplacedDuringSyncIsNotServed(t *testing.T) {
 	h := newHarness(t, 0)
 	h.options.CacheBytes = 1
