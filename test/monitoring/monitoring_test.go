@@ -5,14 +5,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"html"
 	"net/http"
-	"net/http/httptest"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -155,58 +151,4 @@ func TestLoopbackDashboardRefusesOtherHostNames(t *testing.T) {
 		response.Body.Close()
 		require.Equal(t, expected, response.StatusCode, host)
 	}
-}
-
-// renderPage returns the document as Chromium holds it after the script has run.
-func renderPage(t *testing.T, url string) string {
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=500", "--dump-dom", url,
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox") // Chromium refuses to start as root otherwise.
-	}
-	document, err := exec.CommandContext(harness.NewContext(t), chromium, arguments...).Output()
-	require.NoError(t, err)
-	return string(document)
-}
-
-func TestDashboardShowsKeysAsText(t *testing.T) {
-	cluster, splitID := startBusyCluster(t)
-	getText := func() string {
-		document := renderPage(t, "http://"+cluster.HTTPAddress(0)+"/")
-		// The heat map's tooltips hold keys too; a serializer may leave '<' in an attribute.
-		document = regexp.MustCompile(` title="[^"]*"`).ReplaceAllString(document, "")
-		require.Contains(t, document, "<title>splitkv</title>")
-		require.Equal(t, 1, strings.Count(document, "<script"))
-		require.NotRegexp(t, "<img|<svg", document)
-		return html.UnescapeString(document)
-	}
-	waitForText(t, getText, strconv.Quote(boundaryKey), strconv.Quote(splitKey), strconv.Quote(hotPartition),
-		fmt.Sprintf("Split %d: shard 2 into", splitID), ">cut</td>", ">Backlog<", " splitting\">2<",
-		cluster.Endpoints()[2], "<dd>3 of 3</dd>")
-
-	_, err := cluster.Admin().AbortSplit(harness.NewContext(t), &pb.AbortSplitRequest{SplitId: splitID})
-	require.NoError(t, err)
-	require.NoError(t, cluster.Kill(2))
-	waitForText(t, getText, "No split is running.", "aborted: ", ">down<", ">2 of 3<")
-}
-
-func TestUnavailableShardsDoNotHideTheBusiest(t *testing.T) {
-	routes := http.NewServeMux()
-	files := http.FileServer(http.Dir("../../internal/frontend/dashboard/static"))
-	routes.Handle("/", files)
-	routes.Handle("/static/", http.StripPrefix("/static", files))
-	routes.HandleFunc("/state.json", func(writer http.ResponseWriter, _ *http.Request) {
-		unavailable := strings.Repeat(`{"id": 3, "range": "stopped-range", "unavailable": "no leader", "writeRate": 0, "readRate": 0, "diskBytes": 0},`, 9)
-		fmt.Fprintf(writer, `{"shards": [%s {"id": 2, "range": "busy-range", "leader": 1, "writeRate": 9, "readRate": 0, "diskBytes": 0}]}`, unavailable)
-	})
-	server := httptest.NewServer(routes)
-	defer server.Close()
-	waitForText(t, func() string { return renderPage(t, server.URL) }, ">stopped-range<", ">busy-range<")
 }

@@ -365,8 +365,10 @@ type GetLatencyHistoryResponse struct {
 	CompleteSinceMicros int64 `protobuf:"varint,3,opt,name=complete_since_micros,json=completeSinceMicros,proto3" json:"complete_since_micros,omitempty"`
 	// These did not answer.
 	MissingNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=missing_node_ids,json=missingNodeIds,proto3" json:"missing_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shards of the intervals, in ascending order.
+	ShardIds      []uint64 `protobuf:"varint,5,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLatencyHistoryResponse) Reset() {
@@ -423,6 +425,13 @@ func (x *GetLatencyHistoryResponse) GetCompleteSinceMicros() int64 {
 func (x *GetLatencyHistoryResponse) GetMissingNodeIds() []uint64 {
 	if x != nil {
 		return x.MissingNodeIds
+	}
+	return nil
+}
+
+func (x *GetLatencyHistoryResponse) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
 	}
 	return nil
 }
@@ -520,13 +529,14 @@ const file_api_splitkv_v1_latency_proto_rawDesc = "" +
 	"\x18GetLatencyHistoryRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xd5\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xf2\x01\n" +
 	"\x19GetLatencyHistoryResponse\x129\n" +
 	"\tintervals\x18\x01 \x03(\v2\x1b.splitkv.v1.LatencyIntervalR\tintervals\x12\x1f\n" +
 	"\vtime_micros\x18\x02 \x01(\x03R\n" +
 	"timeMicros\x122\n" +
 	"\x15complete_since_micros\x18\x03 \x01(\x03R\x13completeSinceMicros\x12(\n" +
-	"\x10missing_node_ids\x18\x04 \x03(\x04R\x0emissingNodeIds\"x\n" +
+	"\x10missing_node_ids\x18\x04 \x03(\x04R\x0emissingNodeIds\x12\x1b\n" +
+	"\tshard_ids\x18\x05 \x03(\x04R\bshardIds\"x\n" +
 	"\x0fLatencyInterval\x12!\n" +
 	"\fstart_micros\x18\x01 \x01(\x03R\vstartMicros\x12!\n" +
 	"\fwrite_counts\x18\x02 \x03(\x04R\vwriteCounts\x12\x1f\n" +

@@ -102,10 +102,11 @@ func (r *Recorder) GetHistory(span keys.Range, now time.Duration) *pb.GetLatency
 	r.history.mutex.Lock()
 	intervals, completeSince := r.history.intervals, r.history.completeSince
 	r.history.mutex.Unlock()
-	clusterTime, sums := r.readClusterTime(), intervalSums{}
+	clusterTime, sums, shardIDs := r.readClusterTime(), intervalSums{}, map[uint64]bool{}
 	for _, stored := range intervals {
 		if now-stored.endTime <= Retention && stored.shard.Range().Overlaps(span) {
 			sum := sums.getOrCreate(int64(stored.start))
+			shardIDs[stored.shard.Id] = true
 			counts := sum.ReadCounts
 			if stored.isWrite {
 				counts = sum.WriteCounts
@@ -117,6 +118,7 @@ func (r *Recorder) GetHistory(span keys.Range, now time.Duration) *pb.GetLatency
 	}
 	return &pb.GetLatencyHistoryResponse{
 		Intervals: sums.listInOrder(), TimeMicros: int64(clusterTime), CompleteSinceMicros: int64(clusterTime.Add(completeSince - now)),
+		ShardIds: slices.Sorted(maps.Keys(shardIDs)),
 	}
 }
 
@@ -129,6 +131,7 @@ func AddHistory(total, added *pb.GetLatencyHistoryResponse) {
 		addCounts(sum.ReadCounts, part.ReadCounts)
 	}
 	total.Intervals = sums.listInOrder()
+	total.ShardIds = slices.Compact(slices.Sorted(slices.Values(append(total.ShardIds, added.ShardIds...))))
 	total.TimeMicros, total.CompleteSinceMicros = cmp.Or(total.TimeMicros, added.TimeMicros), max(total.CompleteSinceMicros, added.CompleteSinceMicros)
 }
 

@@ -1,10 +1,10 @@
 // Package dashboard serves a read-only web page of a cluster: its nodes, a heat
-// map of shards, the hottest partitions and the running splits.
+// map of shards, plots of rate and latency, the hottest partitions and the running splits.
 //
-// The page is three embedded files with no build step. It polls one JSON
-// document, in which every key is already quoted text. Keys come from users, so
+// The page is embedded files with no build step. It polls two JSON
+// documents, in which every key is already quoted text. Keys come from users, so
 // the script inserts only text nodes, and the content security policy forbids
-// any script but that file.
+// any other script.
 package dashboard
 
 import (
@@ -28,6 +28,9 @@ var files embed.FS
 // Source is the read-only part of the Admin service.
 type Source interface {
 	GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error)
+	GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error)
+	GetLatencyHistory(context.Context, *pb.GetLatencyHistoryRequest) (*pb.GetLatencyHistoryResponse, error)
+	ListEvents(context.Context, *pb.ListEventsRequest) (*pb.ListEventsResponse, error)
 	ListShards(context.Context, *pb.ListShardsRequest) (*pb.ListShardsResponse, error)
 	ListSplits(context.Context, *pb.ListSplitsRequest) (*pb.ListSplitsResponse, error)
 }
@@ -40,15 +43,15 @@ func NewHandler(source Source) http.Handler {
 	})
 	mux.Handle("GET /static/{file}", http.FileServerFS(files))
 	mux.HandleFunc("GET /state.json", func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), stateTimeout)
-		defer cancel()
-		current, err := loadState(ctx, source)
+		serveDocument(writer, request, func(ctx context.Context) (any, error) { return loadState(ctx, source) })
+	})
+	mux.HandleFunc("GET /history.json", func(writer http.ResponseWriter, request *http.Request) {
+		span, err := parseRange(request.URL.Query())
 		if err != nil {
-			http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
+			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(current) // Fails only if the browser has left.
+		serveDocument(writer, request, func(ctx context.Context) (any, error) { return loadHistory(ctx, source, span) })
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
@@ -59,4 +62,16 @@ func NewHandler(source Source) http.Handler {
 		header.Set("Cache-Control", "no-store")
 		mux.ServeHTTP(writer, request)
 	})
+}
+
+func serveDocument(writer http.ResponseWriter, request *http.Request, load func(context.Context) (any, error)) {
+	ctx, cancel := context.WithTimeout(request.Context(), stateTimeout)
+	defer cancel()
+	document, err := load(ctx)
+	if err != nil {
+		http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(document) // Fails only if the browser has left.
 }

@@ -222,7 +222,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse, degradationC
 			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-", "-")
 		default:
 			cells = append(cells, "yes", load.GetReplicaCount(), load.GetLeaderCount(),
-				formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()), formatResource(load.GetSaturatedResource()))
+				formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()), adminclient.FormatResource(load.GetSaturatedResource()))
 		}
 		printRow(output, cells...)
 	}

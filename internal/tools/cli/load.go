@@ -5,19 +5,8 @@ import (
 	"io"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/protocol/enumname"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
-
-func formatResource(resource pb.Resource) string {
-	switch resource {
-	case pb.Resource_RESOURCE_UNSPECIFIED:
-		return "-"
-	case pb.Resource_RESOURCE_CPU:
-		return "CPU"
-	default:
-		return enumname.Format(resource)
-	}
-}
 
 func formatWait(seconds float64) string { return fmt.Sprintf("%.1f ms", 1000*seconds) }
 
@@ -29,7 +18,7 @@ func printNodeSignals(output io.Writer, load *pb.NodeLoad) {
 	printRow(output, "Disk bandwidth:", bandwidth)
 	printRow(output, "Waits:", fmt.Sprintf("CPU %s, disk %s, network %s",
 		formatWait(load.GetCpuWaitSeconds()), formatWait(load.GetDiskWaitSeconds()), formatWait(load.GetQueueingDelaySeconds())))
-	printRow(output, "Saturated:", formatResource(load.GetSaturatedResource()))
+	printRow(output, "Saturated:", adminclient.FormatResource(load.GetSaturatedResource()))
 }
 
 // printHotSpots shows where one shard's load goes.

@@ -128,7 +128,7 @@ func printShardTable(output io.Writer, shards ...*pb.ShardStatus) {
 		}
 		printRow(output, shard.GetId(), keyRange, status.GetRoute().GetLeaderNodeId(), formatReplicas(shard),
 			int64(load.GetWritesPerSecond()), int64(load.GetReadsPerSecond()),
-			humanize.IBytes(load.GetDiskBytes()), hottest, describeShardState(status))
+			humanize.IBytes(load.GetDiskBytes()), hottest, adminclient.DescribeShardState(status))
 	}
 }
 
@@ -142,26 +142,6 @@ func formatReplicas(shard *pb.Shard) string {
 		texts = append(texts, text)
 	}
 	return strings.Join(texts, ",")
-}
-
-func describeShardState(status *pb.ShardStatus) string {
-	var saturation string
-	if resource := status.Load.GetSaturatedResource(); resource != pb.Resource_RESOURCE_UNSPECIFIED {
-		saturation = "; saturates the " + formatResource(resource)
-	}
-	switch {
-	case status.UnavailableReason != "":
-		return "unavailable: " + status.UnavailableReason
-	case status.Split.GetState() == pb.Split_STATE_RUNNING && status.Split.IsMerge():
-		return fmt.Sprintf("merging (merge %d)%s", status.Split.Id, saturation)
-	case status.Split.GetState() == pb.Split_STATE_RUNNING:
-		return fmt.Sprintf("splitting (split %d)%s", status.Split.Id, saturation)
-	case status.Moving:
-		return "moving" + saturation
-	case status.SplitDeclinedReason != "":
-		return "serving" + saturation + "; not split: " + status.SplitDeclinedReason
-	}
-	return "serving" + saturation
 }
 
 // getShard returns the status of the first shard that request selects.

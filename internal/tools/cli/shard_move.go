@@ -81,7 +81,7 @@ func waitForMove(
 
 func describeMove(status *pb.ShardStatus) string {
 	shard := status.GetRoute().GetShard()
-	line := fmt.Sprintf("shard %d: %s, nodes %s", shard.GetId(), describeShardState(status), formatReplicas(shard))
+	line := fmt.Sprintf("shard %d: %s, nodes %s", shard.GetId(), adminclient.DescribeShardState(status), formatReplicas(shard))
 	for _, replica := range status.Replicas {
 		switch {
 		case shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter():
