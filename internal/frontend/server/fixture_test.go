@@ -221,11 +221,13 @@ func startServer(t testing.TB, node Node, credentials *security.NodeCredentials,
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
+	system := env.NewSystem()
+	t.Cleanup(system.Close)
 	s.Server = New(Options{
 		OpenWatch: func(*pb.WatchRequest) (*watch.Watcher, error) {
 			return nil, status.Error(codes.Unimplemented, "fake node")
 		},
-		NewWatchStream: watch.NewHub(watch.Options{Runtime: env.NewSystem(), Memory: budget.NewPool(0)}).NewStream,
+		NewWatchStream: watch.NewHub(watch.Options{Runtime: system, Memory: budget.NewPool(0)}).NewStream,
 		AuditLogger:    slog.New(slog.DiscardHandler),
 		Logger:         slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
 		GetIdentity: func() rpc.Identity { return testIdentity },
