@@ -56,6 +56,9 @@ func main() {
 	pflag.IntVar(&c.options.ConnectionCount, "connections", c.options.ConnectionCount, "client connections")
 	pflag.Int64Var(&c.options.ShardBytes, "preload-bytes", c.options.ShardBytes, "keys and values preloaded for each trial")
 	pflag.DurationVar(&c.options.Duration, "duration", 10*time.Second, "length of each trial")
+	pflag.DurationVar(&c.options.SurgeAt, "surge-at", 0, "start of the trial's rate (default a tenth of --duration)")
+	pflag.DurationVar(&c.options.SplitAt, "split-at", 0, "when splitkv splits (default two fifths of --duration)")
+	pflag.Uint32Var(&c.options.InitialPartCount, "initial-parts", 1, "shards into which splitkv is split halfway to --surge-at")
 	pflag.DurationVar(&c.options.LatencyLimit, "p99-limit", c.options.LatencyLimit, "limit on every second's p99")
 	pflag.BoolVar(&c.options.AllowSlowSeconds, "allow-slow-seconds", false,
 		"limit only each trial's overall p99, which ignores etcd's periodic stalls")

@@ -102,7 +102,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 
 // RunOnTarget runs the same load and checks on another store, without a split.
 func RunOnTarget(ctx context.Context, options Options, target Target) (*Result, error) {
-	options.NoSplit = true
+	options.NoSplit, options.InitialPartCount = true, 0
 	r, err := newRun(options)
 	if err != nil {
 		return nil, err
