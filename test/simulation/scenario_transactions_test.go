@@ -192,6 +192,35 @@ func TestAbortedAttemptDoesNotCommitInChildOfHome(t *testing.T) {
 	})
 }
 
+// T1.
+func TestAbortedAttemptDoesNotCommitInMergedHome(t *testing.T) {
+	runTxnScenarios(t, map[string]int{"left parent": 4, "right parent": homePartition}, func(s txnScenario, boundaryPartition int) {
+		s.splitAt(homePartition)
+		first, resume := s.prepareTxn(newFullCheckout())
+		s.executeTxn(newCheckout("second", leftSeat))
+		s.mergeUntilDone(formatPartition(boundaryPartition))
+		resume()
+		s.requireOutcome(pb.Outcome_OUTCOME_CONFLICT, first)
+	})
+}
+
+// T3.
+func TestMergeBetweenTwoReleasesSkipsNoLock(t *testing.T) {
+	runTxnScenarios(t, map[string][2]string{"left first": {leftSeat, rightSeat}, "right first": {rightSeat, leftSeat}}, func(s txnScenario, seats [2]string) {
+		s.splitAt(8)
+		dropped := s.Network.Drop(func(p *Packet) bool { return txnSteps["release"].matchPacket(p) })
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, s.sendTxn(s.follower, newFullCheckout()))
+		s.follower.Kill()
+		s.follower.Start()
+		dropped.Release()
+		s.requireOwner(seats[0], "first")
+		s.Positive(s.leader.Node().GetTxnStats().LockCount)
+		s.mergeUntilDone(formatPartition(8))
+		s.requireOwner(seats[1], "first")
+		s.TxnHistory.waitUntilResolved()
+	})
+}
+
 func TestAbortedAttemptDoesNotCommitOnceItsAbortIsForgotten(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
 		first, resume := s.prepareTxn(newFullCheckout())
