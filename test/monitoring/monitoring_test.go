@@ -95,6 +95,7 @@ func TestMetricsMatchAlertsAndManual(t *testing.T) {
 	metrics := waitForText(t, scrapeAll, `splitkv_split_phase{node="3",shard="2"} 1`,
 		`splitkv_shard_hottest_partition_ratio{shard="3"} 1`, `splitkv_operation_stage_duration_seconds_count{operation="txn",stage="replication"}`)
 	require.Regexp(t, `\nsplitkv_applied_writes_total [1-9]`, metrics)
+	require.Regexp(t, `\nsplitkv_request_transit_seconds_count [1-9]`, metrics)
 	require.NotContains(t, metrics, "onerror", "metrics are public, so they hold no key")
 
 	alerts, err := os.ReadFile("../../deploy/alerts.yml")

@@ -184,6 +184,8 @@ type ListSlowRequestsRequest struct {
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Zero selects all that the nodes keep.
 	MaxAgeSeconds uint32 `protobuf:"varint,3,opt,name=max_age_seconds,json=maxAgeSeconds,proto3" json:"max_age_seconds,omitempty"`
+	// As in SlowRequest. Empty selects all.
+	Operation     string `protobuf:"bytes,4,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *ListSlowRequestsRequest) GetMaxAgeSeconds() uint32 {
 		return x.MaxAgeSeconds
 	}
 	return 0
+}
+
+func (x *ListSlowRequestsRequest) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
 }
 
 type ListSlowRequestsResponse struct {
@@ -518,11 +527,12 @@ const file_api_splitkv_v1_latency_proto_rawDesc = "" +
 	"\rqueue_seconds\x18\v \x01(\x01R\fqueueSeconds\x12:\n" +
 	"\x19time_confirmation_seconds\x18\f \x01(\x01R\x17timeConfirmationSeconds\x12/\n" +
 	"\x13replication_seconds\x18\r \x01(\x01R\x12replicationSeconds\x12'\n" +
-	"\x0freading_seconds\x18\x0e \x01(\x01R\x0ereadingSeconds\"p\n" +
+	"\x0freading_seconds\x18\x0e \x01(\x01R\x0ereadingSeconds\"\x8e\x01\n" +
 	"\x17ListSlowRequestsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12&\n" +
-	"\x0fmax_age_seconds\x18\x03 \x01(\rR\rmaxAgeSeconds\"y\n" +
+	"\x0fmax_age_seconds\x18\x03 \x01(\rR\rmaxAgeSeconds\x12\x1c\n" +
+	"\toperation\x18\x04 \x01(\tR\toperation\"y\n" +
 	"\x18ListSlowRequestsResponse\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.splitkv.v1.SlowRequestR\brequests\x12(\n" +
 	"\x10missing_node_ids\x18\x02 \x03(\x04R\x0emissingNodeIds\"[\n" +

@@ -30,7 +30,7 @@ func (f *fixture) addRequests(meter *ShardMeter, start, end string, kind *pb.Req
 }
 
 func (f *fixture) addSlowRequest(total time.Duration) {
-	if f.IsSlow(total, f.now) {
+	if f.IsSlow(0, total, f.now) {
 		f.RecordSlowRequest(SlowRequest{Sample: Sample{Stages: Stages{Queue: total}}}, f.now)
 	}
 }
@@ -73,7 +73,17 @@ func TestSlowLogKeepsTheSlowestOfEachWindow(t *testing.T) {
 	f.now += Retention + time.Second
 	require.Empty(t, listSeconds(&pb.ListSlowRequestsRequest{}))
 	f.addSlowRequest(time.Second)
-	require.Len(t, f.slow.entries, 1)
+	require.Len(t, f.slowLogs[0].entries, 1)
+}
+
+func TestSlowScansHideNoSlowWrite(t *testing.T) {
+	f := newFixture()
+	for range 2 * slowRequestsPerWindow {
+		f.RecordSlowRequest(SlowRequest{Sample: Sample{GetOperation(pb.KindScan), Stages{Reading: time.Minute}}}, 0)
+	}
+	f.addSlowRequest(time.Second)
+	require.Len(t, f.ListSlowRequests(&pb.ListSlowRequestsRequest{Operation: "txn"}, 1, 0), 1)
+	require.Len(t, f.ListSlowRequests(&pb.ListSlowRequestsRequest{}, 1, 0), slowRequestsPerWindow+1)
 }
 
 func TestHistoryFollowsRangeThroughSplit(t *testing.T) {

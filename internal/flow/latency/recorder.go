@@ -58,6 +58,14 @@ func GetOperation(kind *pb.RequestKind) Operation {
 
 func (o Operation) String() string { return operationKinds[o].Name }
 
+// ListOperationNames returns the names of the valid operations.
+func ListOperationNames() (names []string) {
+	for _, kind := range pb.ListRequestKinds() {
+		names = append(names, kind.Name)
+	}
+	return names
+}
+
 // Sample describes requests that took the same times.
 type Sample struct {
 	Operation Operation
@@ -75,13 +83,17 @@ type Recorder struct {
 	// readClusterTime is called only for a slow request, a new interval or a query.
 	readClusterTime func() ids.Timestamp
 	histograms      []Histograms // by Operation
-	slow            slowLog
-	history         history
+	// slowLogs are by Operation too, so that an import or an export hides no slow write.
+	slowLogs []slowLog
+	history  history
 }
 
 // NewRecorder takes the present reading of the monotonic clock that all its methods' parameter now uses.
 func NewRecorder(now time.Duration, readClusterTime func() ids.Timestamp) *Recorder {
-	return &Recorder{readClusterTime: readClusterTime, histograms: make([]Histograms, len(operationKinds)), history: history{completeSince: now}}
+	return &Recorder{
+		readClusterTime: readClusterTime, history: history{completeSince: now},
+		histograms: make([]Histograms, len(operationKinds)), slowLogs: make([]slowLog, len(operationKinds)),
+	}
 }
 
 // VisitHistograms skips the operations that the node has never served.

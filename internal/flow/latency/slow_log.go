@@ -49,14 +49,15 @@ type slowLog struct {
 }
 
 // IsSlow reports whether RecordSlowRequest would keep a request that took total.
-func (r *Recorder) IsSlow(total, now time.Duration) bool {
-	return total >= MinSlowDuration && (int64(total) > r.slow.minTotal.Load() || int64(now) >= r.slow.windowEnd.Load())
+func (r *Recorder) IsSlow(operation Operation, total, now time.Duration) bool {
+	log := &r.slowLogs[operation]
+	return total >= MinSlowDuration && (int64(total) > log.minTotal.Load() || int64(now) >= log.windowEnd.Load())
 }
 
 // RecordSlowRequest follows IsSlow, for a request that has ended at now.
 func (r *Recorder) RecordSlowRequest(request SlowRequest, now time.Duration) {
 	stages := &request.Stages
-	r.slow.addEntry(slowEntry{now, stages.Sum(), &pb.SlowRequest{
+	r.slowLogs[request.Operation].addEntry(slowEntry{now, stages.Sum(), &pb.SlowRequest{
 		EndTimeMicros: int64(r.readClusterTime()), ShardId: uint64(request.Shard), Operation: request.Operation.String(),
 		Key: bytes.Clone(request.Key[:min(len(request.Key), maxSlowKeyBytes)]), ForwardedToNodeId: uint64(request.ForwardedTo),
 		Failure:      strings.Clone(strings.ToValidUTF8(request.Failure.GetMessage(), "?")),
@@ -87,9 +88,14 @@ func (l *slowLog) addEntry(added slowEntry) {
 // ListSlowRequests answers query for this node, which has nodeID.
 func (r *Recorder) ListSlowRequests(query *pb.ListSlowRequestsRequest, nodeID ids.NodeID, now time.Duration) []*pb.SlowRequest {
 	maxAge := min(cmp.Or(time.Duration(query.MaxAgeSeconds)*time.Second, Retention), Retention)
-	r.slow.mutex.Lock()
-	entries := slices.Clone(r.slow.entries)
-	r.slow.mutex.Unlock()
+	var entries []slowEntry
+	for operation := range r.slowLogs {
+		if log := &r.slowLogs[operation]; query.Operation == "" || query.Operation == Operation(operation).String() {
+			log.mutex.Lock()
+			entries = append(entries, log.entries...)
+			log.mutex.Unlock()
+		}
+	}
 	var requests []*pb.SlowRequest
 	for _, entry := range entries {
 		if now-entry.endTime <= maxAge {

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -19,6 +21,9 @@ const maxParallelNodeCalls = 128
 
 // ListSlowRequests implements pb.AdminServer.
 func (s *Service) ListSlowRequests(ctx context.Context, request *pb.ListSlowRequestsRequest) (*pb.ListSlowRequestsResponse, error) {
+	if names := latency.ListOperationNames(); request.Operation != "" && !slices.Contains(names, request.Operation) {
+		return nil, status.Errorf(codes.InvalidArgument, "operation is %.100q; expected one of %v", request.Operation, names)
+	}
 	total := &pb.ListSlowRequestsResponse{}
 	var err error
 	total.MissingNodeIds, err = queryNodes(ctx, s, request.NodeId,
@@ -26,7 +31,9 @@ func (s *Service) ListSlowRequests(ctx context.Context, request *pb.ListSlowRequ
 			return &pb.ListSlowRequestsResponse{Requests: local.ListSlowRequests(request)}
 		},
 		func(ctx context.Context, remote pb.AdminClient, nodeID uint64) (*pb.ListSlowRequestsResponse, error) {
-			return remote.ListSlowRequests(ctx, &pb.ListSlowRequestsRequest{NodeId: nodeID, Limit: request.Limit, MaxAgeSeconds: request.MaxAgeSeconds})
+			query := request.CloneVT()
+			query.NodeId = nodeID
+			return remote.ListSlowRequests(ctx, query)
 		},
 		func(part *pb.ListSlowRequestsResponse) {
 			total.Requests = latency.SelectSlowest(append(total.Requests, part.Requests...), request.Limit)

@@ -75,6 +75,7 @@ func (c collector) collectConnections(out emitter) {
 	out.emitCounter("denied_calls_total", "Calls and requests that the caller's role or prefixes forbid.", float64(stats.DeniedCallCount))
 	out.emitHistogram("request_duration_seconds", "Time from reading a client's request to having every response of its batch.",
 		stats.RequestDurations)
+	out.emitHistogram("request_transit_seconds", "Round trip through the network and the sockets of a Go client, until its request is read.", stats.Transits)
 	for _, lane := range c.Transport.Stats() {
 		out := out.withLabel("lane", lane.Lane)
 		out.emitGauge("peer_connections", "Open connections to other nodes.", float64(lane.ConnectionCount))

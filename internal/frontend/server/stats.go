@@ -9,7 +9,7 @@ import (
 type counters struct {
 	streams                         atomic.Int64
 	refusedConnections, deniedCalls atomic.Uint64
-	requestDurations                histogram.Durations
+	requestDurations, transits      histogram.Durations
 }
 
 // Stats holds the server's counters.
@@ -25,6 +25,8 @@ type Stats struct {
 	DeniedCallCount uint64
 	// RequestDurations gives every request of a batch the duration of the slowest.
 	RequestDurations histogram.Reading
+	// Transits has the results of admission.MeasureTransit, for the requests whose clients allow that.
+	Transits histogram.Reading
 }
 
 // Stats returns the current counters.
@@ -38,5 +40,6 @@ func (s *Server) Stats() Stats {
 		RefusedConnectionCount: s.counters.refusedConnections.Load(),
 		DeniedCallCount:        s.counters.deniedCalls.Load(),
 		RequestDurations:       s.counters.requestDurations.Read(),
+		Transits:               s.counters.transits.Read(),
 	}
 }

@@ -95,6 +95,9 @@ func (s *stream) admitRequests(execute executeFunc) error {
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
 	}
+	if s.requests.sentTime != 0 {
+		s.server.counters.transits.Observe(transit, s.requests.Len()+len(s.requests.refusals))
+	}
 	s.node.ObserveClientTime(ids.Timestamp(s.requests.otherFields.HybridTimeMicros))
 	if len(s.requests.refusals) > 0 {
 		s.window.refuseRequests(s.requests.refusals, s.requests.lastRefused)

@@ -11,17 +11,17 @@ import (
 // recordIfSlow precedes the response of a call that no replica on this node has served. It was
 // forwarded to node at sendTime; without a node, sendTime is now.
 func (c *call) recordIfSlow(failure *pb.Failure, node ids.NodeID, sendTime, now time.Duration) {
-	recorder := c.gateway.Latency
-	if c.isSystem || !recorder.IsSlow(now-c.arrival, now) {
-		return
-	}
 	kind := pb.KindTxn
 	if c.message != nil {
 		kind = c.message.Kind()
 	}
+	recorder, operation := c.gateway.Latency, latency.GetOperation(kind)
+	if c.isSystem || !recorder.IsSlow(operation, now-c.arrival, now) {
+		return
+	}
 	recorder.RecordSlowRequest(latency.SlowRequest{
 		Sample: latency.Sample{
-			Operation: latency.GetOperation(kind), Stages: latency.Stages{latency.Gateway: sendTime - c.arrival, latency.Forward: now - sendTime},
+			Operation: operation, Stages: latency.Stages{latency.Gateway: sendTime - c.arrival, latency.Forward: now - sendTime},
 		},
 		Shard: c.findRoute().GetShard().ShardID(), Key: c.GetFirstKey(), Failure: failure, ForwardedTo: node,
 	}, now)

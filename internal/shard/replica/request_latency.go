@@ -58,7 +58,7 @@ func (r *Replica) recordServed(shard *pb.Shard, calls []Call, getKey func(index 
 			oldest, oldestIndex = first, start
 		}
 	}
-	if batch.Flush(); recorder.IsSlow(now-oldest.getStartTime(), now) {
+	if batch.Flush(); recorder.IsSlow(oldest.operation, now-oldest.getStartTime(), now) {
 		recorder.RecordSlowRequest(latency.SlowRequest{Sample: oldest.newSample(stages, latency.Queue, now), Shard: shard.ShardID(), Key: getKey(oldestIndex)}, now)
 	}
 }
@@ -67,7 +67,7 @@ func (r *Replica) recordServed(shard *pb.Shard, calls []Call, getKey func(index 
 func (l *leader) recordFailure(calls []Call, failure *pb.Failure, isProposed bool) {
 	first, shard, stage := calls[0].(*submittedCall), l.replica.applied.Shard.ShardID(), latency.Queue
 	switch {
-	case shard == ids.SystemShard || !l.shared.Latency.IsSlow(l.now-first.getStartTime(), l.now):
+	case shard == ids.SystemShard || !l.shared.Latency.IsSlow(first.operation, l.now-first.getStartTime(), l.now):
 		return
 	case isProposed || first.write == nil && first.roundWait == 0:
 		stage = latency.Replication

@@ -46,12 +46,14 @@ func newSlowRequestsCommand(options *globalOptions) *cobra.Command {
 	}
 	command.Flags().Uint32Var(&request.Limit, "limit", 20, "how many requests to show, at most 1000")
 	command.Flags().DurationVar(&maxAge, "since", latency.Retention, "only requests that ended this recently")
+	command.Flags().StringVar(&request.Operation, "operation", "", "only this operation, such as get, scan or txn, which is any single write")
+	completeFlag(command, "operation", latency.ListOperationNames()...)
 	return command
 }
 
 func printSlowRequests(output io.Writer, requests []*pb.SlowRequest) {
 	if len(requests) == 0 {
-		fmt.Fprintf(output, "No request took %v or more.\n", latency.MinSlowDuration)
+		fmt.Fprintf(output, "No such request took %v or more.\n", latency.MinSlowDuration)
 		return
 	}
 	printRow(output, "ENDED (UTC)", "NODE", "SHARD", "OPERATION", "TOTAL ms", "GATEWAY", "FORWARD", "QUEUE", "TIME", "REPLICATION", "READING", "KEY", "OUTCOME")
