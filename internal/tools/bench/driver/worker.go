@@ -13,6 +13,9 @@ import (
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
 
+// maxFreeSubmissionCount keeps a backlog from lengthening every later garbage collection.
+const maxFreeSubmissionCount = 4096
+
 // worker drives several lanes, so that they share its wake-ups. Clients only queue
 // responses for it, so each generator and its checker stay on one goroutine.
 type worker struct {
@@ -145,7 +148,9 @@ func (w *worker) checkResponses() {
 		}
 		l.generator.ReleaseOperation(s.operation)
 		l.inFlightCount--
-		s.operation, w.free = nil, append(w.free, s.submission)
+		if s.operation = nil; len(w.free) < maxFreeSubmissionCount {
+			w.free = append(w.free, s.submission)
+		}
 	}
 	w.inFlightCount -= len(completed)
 	clear(completed)

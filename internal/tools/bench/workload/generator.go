@@ -31,6 +31,8 @@ type Generator struct {
 	random    *rand.Rand
 	lastStamp checker.Stamp
 	released  []*operationBlock
+	// minReleasedCount is the least length of released since it was trimmed.
+	releaseCount, minReleasedCount int
 
 	carts, seats *checker.Registers
 	counters     []checker.Counter

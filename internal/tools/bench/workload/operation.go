@@ -78,10 +78,12 @@ func newOperationBlock() *operationBlock {
 
 // ReleaseOperation lets a later request reuse the memory of an operation that has ended.
 func (g *Generator) ReleaseOperation(operation *Operation) {
-	// The operations of one backlog would lengthen every later garbage collection.
-	const maxReleasedCount = 2048
-	if len(g.released) < maxReleasedCount {
-		g.released = append(g.released, operation.block)
+	g.released = append(g.released, operation.block)
+	// The operations of one backlog would lengthen every later garbage collection, so those that stay unused are dropped.
+	const trimIntervalCount = 8192
+	if g.releaseCount++; g.releaseCount%trimIntervalCount == 0 {
+		g.released = slices.Delete(g.released, 0, g.minReleasedCount/2)
+		g.minReleasedCount = len(g.released)
 	}
 }
 
@@ -91,6 +93,7 @@ func (g *Generator) newOperation(t table, index int) *Operation {
 	}
 	last := len(g.released) - 1
 	block := g.released[last]
+	g.released[last], g.minReleasedCount = nil, min(g.minReleasedCount, last)
 	if g.released = g.released[:last]; last > 0 {
 		prefetch.Object(g.released[last-1])
 	}
