@@ -16,8 +16,9 @@ const (
 	// Each windowDuration can lower the limit to what its load would fill to targetUtilization.
 	windowDuration    = 250 * time.Millisecond
 	targetUtilization = 0.75
-	// For floorDuration after a limit was lifted, the next is at least twice as high. So frequent bursts meet a limit that absorbs them.
-	floorDuration = 4 * time.Second
+	// Frequent bursts need a limit that absorbs them. So if a limit is lifted within repeatInterval of the
+	// last floor's end, the next is twice as high, for a time that doubles up to maxFloorDuration.
+	repeatInterval, maxFloorDuration = time.Second, 4 * time.Second
 	// A process that uses under minUsedCores has nothing to save, and gets no limit.
 	minUsedCores = 0.05
 )
@@ -41,8 +42,9 @@ type scaler struct {
 	recent      []sample
 	windowStart sample
 	// floor is the lowest limit until floorEnd.
-	floor    int
-	floorEnd time.Time
+	floor         int
+	floorEnd      time.Time
+	floorDuration time.Duration
 }
 
 func (s *scaler) getSampleInterval() time.Duration {
@@ -58,7 +60,7 @@ func (s *scaler) update(latest sample, processorCount int) {
 	switch {
 	case len(s.recent) == 0:
 	case s.limit != 0 && s.isSaturated(latest):
-		s.limit, s.floor, s.floorEnd = 0, 2*s.limit, latest.time.Add(floorDuration)
+		s.liftLimit(latest.time)
 	case latest.time.Sub(s.windowStart.time) < windowDuration:
 		s.recent = append(s.recent[len(s.recent)-1:], latest)
 		return
@@ -73,6 +75,15 @@ func (s *scaler) isSaturated(latest sample) bool {
 	previous := s.recent[len(s.recent)-1]
 	return latest.time.Sub(previous.time) >= sampleInterval+maxDelay || latest.delays.GetP99Since(previous.delays) >= maxDelay ||
 		len(s.recent) > 1 && latest.getUsedCoresSince(s.recent[0]) >= maxUtilization*float64(s.limit)
+}
+
+func (s *scaler) liftLimit(now time.Time) {
+	if now.Sub(s.floorEnd) < repeatInterval {
+		s.floorDuration = min(2*max(s.floorDuration, windowDuration), maxFloorDuration)
+	} else {
+		s.floorDuration = 0
+	}
+	s.limit, s.floor, s.floorEnd = 0, 2*s.limit, now.Add(s.floorDuration)
 }
 
 func (s *scaler) lowerLimit(latest sample, processorCount int) {

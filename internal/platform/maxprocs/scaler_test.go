@@ -78,16 +78,28 @@ func TestSaturationLiftsLimitWithinTwoSamples(t *testing.T) {
 	}
 }
 
-func TestLateSampleLiftsLimitAndDoublesItForFloorDuration(t *testing.T) {
+func TestLimitReturnsSoonAfterOneLateSample(t *testing.T) {
 	var model processModel
 	steady, late := newSteadyLoad(0.3), newSteadyLoad(0.3)
 	late.timerDelay = maxDelay
 	model.runFor(time.Second, steady)
 	model.runFor(sampleInterval, late)
 	assert.Zero(t, model.limit)
-	model.runFor(floorDuration-windowDuration, steady)
-	assert.Equal(t, 2, model.limit)
-	model.runFor(3*windowDuration, steady)
+	model.runFor(windowDuration, steady)
+	assert.Equal(t, 1, model.limit)
+}
+
+func TestFrequentBurstsRarelyMeetOneProcessor(t *testing.T) {
+	var model processModel
+	limitedBurstCount := 0
+	for range 100 {
+		if model.runFor(2*windowDuration, newSteadyLoad(0.3)); model.limit == 1 {
+			limitedBurstCount++
+		}
+		model.runFor(2*sampleInterval, newSteadyLoad(1.2))
+	}
+	assert.Less(t, limitedBurstCount, 20)
+	model.runFor(maxFloorDuration+2*windowDuration, newSteadyLoad(0.3))
 	assert.Equal(t, 1, model.limit)
 }
 
