@@ -185,7 +185,7 @@ So one processor costs no latency at that load, and halves the CPU at 8 ms.
 What that needed:
 
 - **A collection holds the lock that `GOMAXPROCS` takes**, so a surge that began during one would stay on one processor. The node therefore lifts the limit and collects just before the runtime would. The first threshold, 65% of the headroom, was the safe one by the runtime's pacer. On the fleet it made the runtime release pages that the next full cycle needed, and populating them took 3 to 9% of the CPU instead of 0.5 to 1.6%. It is now 88%, which has not run there. A cycle takes about 0.1 s of CPU with 700 MiB live.
-- **Frequent bursts** would each meet one processor. After a lift, the limit is twice as high for 4 s.
+- **Frequent bursts** would each meet one processor. After repeated lifts, the limit is twice as high for up to 4 s. At first every lift did that, and a burst about every 8 s kept a node off one processor for half of the time, at 1.7 cores for the cluster instead of 1.2. With the present rule, runs of 30 s on shared cores took 47 and 52 us, against 51, 52 and 62.
 - **Page faults ahead of the heap** now hold no processor. Their CPU still counts, so a growing heap keeps a node at two.
 - **`ioctl` and `getsockopt`** woke the monitor thread, which took 6.5% of a node on one processor. As raw calls, it takes 1.4 to 2.2%.
 - **A node's event loops share one round**, so that each shard gets one batch. That was not measured alone.
@@ -213,6 +213,26 @@ The fleet then took 105 us instead of 122, while its hosts took up to 2.2 of a n
 ## Pings share the heartbeats' frames
 
 Beside 256 KiB/s of entries, pings had a connection of their own, so a round had six frames for each peer and direction instead of four. A ping now uses the control lane once the peer has acknowledged the last append. The kernel's count of unsent bytes would be simpler, but misses a proxy's queue.
+
+## Results, and the limit behind each miss
+
+[Performance](../docs/performance.md#the-cost-of-many-shards) has the runs. The limit alone took one shard at 60,000/s from 42 to 27 us, and a surge from 4,000 to 150,000/s had a worst second of 23, 35 and 21 ms with it, and 27, 17 and 18 without.
+
+A round now has the roofline's frames. Each node's CPU for a second is about F/T + m x rate, for a round's cost F, the interval T and a write's own cost m.
+
+| 18 nodes of one core, 3,555 writes/s each | CPU, us | Packets | p50 / p99, ms |
+|---|---|---|---|
+| 7502f6a | 170, 168 | | 16 / 48, 15 / 42 |
+| Rounds of 16 ms | 62, 66 | 1.7 | 15 / 29, 16 / 27 |
+| Rounds of 32 ms; not kept | 43 | 1.3 | 25 / 43 |
+
+Those give m = 22 us and F = 2.4 ms, against the roofline's estimate of 1.7. **So even a round at the roofline leaves 52 us at 16 ms, and 43 needs a longer one.** 32 ms meets the target as it is written. It was not kept: it frees 7% of a core for 10 ms on every request, and a node cannot tell this cluster from a small one, where 7502f6a's p99 is half as long.
+
+- **Four cores at 200 writes/s a shard.** 268 us for 8.5 writes is 2.3 ms a round, the same F. 200 us needs rounds of 11 ms, while 7502f6a's median there is 2 ms and ours already 7. In a profile, 41% is system calls, and the largest item is the wake-up of halted virtual cores, at 16%.
+- **At 2,000/s.** A round of 8 ms has 85 writes, so F/85 + m is 49 us, and 35 needs 16 ms. That gave 39 us under `perf`, at a p99 of 25 ms instead of 16. It would save 3% of the four cores, so nodes with spare cores stay at 8 ms. Behind gateways, m alone exceeds the target.
+- **A split into 16.** Each node then leads shards, and so pays F at 8 ms for 160 writes, or 15 us a write. One shard pays one leader's round at 4 ms for 240. The ratio of 1.3 would meet 1.2 at 16 ms, but a p99 of 25 ms is the limit of surge capacity.
+
+**A sync that waits 1 ms** for the other leaders' entries was built again (3b7e4374), because one run on 18 nodes gave 55 us. In three alternating pairs on six nodes it cut syncs from 163 to 104 a second, but took 69, 71 and 63 us against 64, 69 and 62, and added 1 ms. Two pairs at 200 writes/s showed no gain either, so it was undone.
 
 ## One round trip for a hold
 
