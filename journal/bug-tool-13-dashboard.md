@@ -8,6 +8,6 @@
 
 **Fix.** A 10 s timeout; an outline for degraded shards; "unknown" for unmeasured rates, unknown liveness and the split history. `split status` queries the children concurrently, and `--check` says "not known to serve" for shards without a report. Once the answering node has lost the system shard for several seconds, `shard split` names that cause and `--dry-run` fails. `bench spread` writes in no partition of the user's. The benchmark's checker, which accepted an order whose version and TTL another client had changed, compares the low 32 bits of its version. Unavailable shards, which could fill "Busiest shards", have rows of their own.
 
-**Test.** `TestToolsReportMissingNodes` and `TestDashboardWorksWithoutTheSystemShard` check the state document; also `TestRunWritesInNoPartitionOfTheUser` and `TestBegunSplitCompletesWhileSystemShardIsDown`. `TestCheckerAcceptsOnlyTheAcknowledgedVersionOfAnOrder` covers the checker. Of the script's changes, only the last is tested in a browser, by `TestUnavailableShardsDoNotHideTheBusiest`.
+**Test.** `TestToolsReportMissingNodes` and `TestDashboardWorksWithoutTheSystemShard` check the state document; also `TestRunWritesInNoPartitionOfTheUser` and `TestBegunSplitCompletesWhileSystemShardIsDown`. `TestCheckerAcceptsOnlyTheAcknowledgedVersionOfAnOrder` covers the checker. `TestDashboardDuringOutage` tests the script in a browser.
 
 **Cost.** The driver needs 4 bytes for each order.

@@ -75,7 +75,7 @@ func TestDashboardDuringOutage(t *testing.T) {
 	// The unavailable shards do not hide the busiest.
 	page.waitForText("#busiest-shards", "unknown\tunknown\tunknown\tunavailable: no leader", strconv.Quote(spacedKey), "not split: one partition has all the load")
 	require.Equal(t, true, page.evaluateScript(`[...document.querySelectorAll("section, .scrolling")].every(e => e.scrollWidth <= e.clientWidth)`))
-	require.Equal(t, true, page.evaluateScript(`(([start, end]) => start.getBoundingClientRect().x < end.getBoundingClientRect().x)(
+	require.Equal(t, true, page.evaluateScript(`(([start, end]) => start.getBoundingClientRect().right <= end.getBoundingClientRect().left)(
 		document.querySelectorAll("#busiest-shards tbody tr:last-child code"))`), "the range of right-to-left keys starts on the left")
 
 	page.waitForText("#plots", "Requests/s at 01:00:00: writes 60,000", "p99 at 01:00:00: writes 32 ms")

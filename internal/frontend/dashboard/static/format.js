@@ -1,5 +1,7 @@
+const COUNT_FORMAT = new Intl.NumberFormat("en-US");
+
 /** @type {(value: number) => string} */
-export const formatCount = (value) => Math.round(value).toLocaleString("en-US");
+export const formatCount = (value) => COUNT_FORMAT.format(Math.round(value));
 /** @type {(fraction: number) => string} */
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 /** @type {(seconds: number) => string} */

@@ -25,7 +25,7 @@ const describeShard = (shard) => (shard.unavailable ? shard.state :
 export function renderHeatMap(currentShards) {
   shards = currentShards;
   const selected = shards.find((shard) => shard.id === selectedID);
-  heatMap.classList.toggle("dense", shards.length > MAX_LABELED_CELLS);
+  const isDense = heatMap.classList.toggle("dense", shards.length > MAX_LABELED_CELLS);
   setContent("heat-map", shards.map((shard) => createElement("button", {
     className: [
       "cell", `heat-${HEAT_THRESHOLDS.filter((threshold) => getRequestRate(shard) >= threshold).length}`,
@@ -35,7 +35,7 @@ export function renderHeatMap(currentShards) {
     tabIndex: shard === (selected ?? shards[0]) ? 0 : -1,
     ariaPressed: String(shard === selected),
     title: `Shard ${shard.id} [\u2066${shard.start}\u2069, \u2066${shard.end}\u2069)\n${describeShard(shard)}`,
-  }, shard.id)));
+  }, ...(isDense ? [] : [shard.id]))));
   setContent("selected-shard", selected ? [`Shard ${selected.id} `, createRange(selected), `: ${describeShard(selected)}`] :
     [selectedID ? `Shard ${selectedID} has been replaced.` : "Select a shard to see its range and plot its keys."]);
 }
