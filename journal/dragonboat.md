@@ -42,3 +42,16 @@ as opaque bytes. Ours decodes, validates, routes and deduplicates each request, 
 passed 360 to 470. At 720,000/s, the disk fell from about 570 to 300 MiB/s in the seconds in which our requests began to fail,
 with a quarter of the nodes' cores in use. We write each value twice, to the log and to a table, and the peer once, because it keeps
 no rows on disk. At equal bandwidth that is a ratio of 0.54. Keeping values in the log could approach 1, but not 2.
+
+## With automation frozen
+
+In the trials above, our shard could split by itself. With automation frozen and [flat writes](flat-writes.md), on tmpfs, in single trials of 5 s on the quiet machine:
+
+| Store | Offered/s | Applied/s | p50 / p99, ms | CPU, us a hold |
+|---|---|---|---|---|
+| splitkv | 1,200,000 | 1,080,000 | 77 / 282 | 7.4 |
+| | 1,600,000 | 943,000, and 2.8 million failed | over 4,000 | 5.4 |
+| Dragonboat v4 | 2,000,000 | 1,800,000 | 1.8 / 31 | 3.7 |
+| | 2,400,000 | 2,160,000 | 2.0 / 31 | 3.1 |
+
+A tenth of the offered holds conflict by design. Neither store met 25 ms, but Dragonboat had no backlog, and we had one at half of its rate.
