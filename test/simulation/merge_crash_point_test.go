@@ -170,3 +170,16 @@ func TestRandomMerges(t *testing.T) {
 		t.Logf("%v simulated: %+v", c.Elapsed().Round(time.Second), healAndCheck(t, c))
 	})
 }
+
+func TestRandomMergesUnderCorrelatedFaults(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		c := NewCluster(t, drawMergeOptions(seed))
+		c.StartWorkload()
+		c.startMerges(500 * time.Millisecond)
+		c.startOperator(1500 * time.Millisecond)
+		c.startTransientFaults(4 * time.Second)
+		c.startCorrelatedFaults()
+		c.RunFor(faultDuration)
+		healAndCheck(t, c)
+	})
+}

@@ -445,12 +445,15 @@ func TestPlacementUndoesOnlyItsOwnSplits(t *testing.T) {
 		rightID := s.FindRoute(rightKey).Shard.Id
 		s.executeCommandThrough(s.leader, &peerpb.Command{ShardId: rightID, Action: &peerpb.Command_AutomaticSplitPartCount{AutomaticSplitPartCount: 6}})
 		s.WaitUntil("the shard splits", func() bool { return s.FindRoute(rightKey).Shard.Id != rightID })
-		s.RunFor(mergeDelay - 2*time.Second)
+		s.SetAutomation(false)
+		s.RunFor(2 * time.Second)
+		last := s.FindRoute("z").Shard
+		spare := s.Machines[slices.IndexFunc(s.Machines, func(m *Machine) bool { return last.FindReplicaOnNode(m.ID) == nil })]
+		s.moveReplica(last.Id, s.FindMachine(last.Replicas[0].NodeID()), spare)
+		s.SetAutomation(true)
+		s.RunFor(mergeDelay / 2)
 		boundaries := s.listBoundaries()
 		s.Greater(len(boundaries), 4)
-		s.Greater(len(slices.CompactFunc(s.Routes().List(keys.Range{Start: []byte(splitKey)}), func(a, b *pb.Route) bool {
-			return slices.EqualFunc(a.Shard.Replicas, b.Shard.Replicas, (*pb.Replica).EqualVT)
-		})), 1, "balance has not moved a child")
 		kept := boundaries[3]
 		s.executeCommandThrough(s.leader, &peerpb.Command{ShardId: s.FindRoute(kept).Shard.Id, Action: &peerpb.Command_KeepStart{KeepStart: true}})
 
