@@ -222,15 +222,17 @@ A round now has the roofline's frames. Each node's CPU for a second is about F/T
 
 | 18 nodes of one core, 3,555 writes/s each | CPU, us | Packets | p50 / p99, ms |
 |---|---|---|---|
-| 7502f6a | 170, 168 | | 16 / 48, 15 / 42 |
-| Rounds of 16 ms | 62, 66 | 1.7 | 15 / 29, 16 / 27 |
+| 7502f6a | 170, 168, 189 | | 16 / 48, 15 / 42, 12 / 45 |
+| Rounds of 16 ms | 62, 66, 75 | 1.7 | 15 / 29, 16 / 27, 15 / 29 |
 | Rounds of 32 ms; not kept | 43 | 1.3 | 25 / 43 |
 
-Those give m = 22 us and F = 2.4 ms, against the roofline's estimate of 1.7. **So even a round at the roofline leaves 52 us at 16 ms, and 43 needs a longer one.** 32 ms meets the target as it is written. It was not kept: it frees 7% of a core for 10 ms on every request, and a node cannot tell this cluster from a small one, where 7502f6a's p99 is half as long.
+The runs that were closest in time give m = 22 us and F = 2.4 ms, against the roofline's estimate of 1.7. **So even a round at the roofline leaves 52 us at 16 ms, and 43 needs a longer one.** 32 ms meets the target as it is written. It was not kept: it frees 7% of a core for 10 ms on every request, and a node cannot tell this cluster from a small one, where 7502f6a's p99 is half as long.
 
 - **Four cores at 200 writes/s a shard.** 268 us for 8.5 writes is 2.3 ms a round, the same F. 200 us needs rounds of 11 ms, while 7502f6a's median there is 2 ms and ours already 7. In a profile, 41% is system calls, and the largest item is the wake-up of halted virtual cores, at 16%.
 - **At 2,000/s.** A round of 8 ms has 85 writes, so F/85 + m is 49 us, and 35 needs 16 ms. That gave 39 us under `perf`, at a p99 of 25 ms instead of 16. It would save 3% of the four cores, so nodes with spare cores stay at 8 ms. Behind gateways, m alone exceeds the target.
 - **A split into 16.** Each node then leads shards, and so pays F at 8 ms for 160 writes, or 15 us a write. One shard pays one leader's round at 4 ms for 240. The ratio of 1.3 would meet 1.2 at 16 ms, but a p99 of 25 ms is the limit of surge capacity.
+
+A cutover's pause was 2 to 11 ms longer than 7502f6a's in three pairs, which is about the rounds that a request waits for. A neighbor's p99 beside an overload was worse in two pairs of three and better in one, while the hot shard applied 105,000 to 120,000 writes/s instead of 64,000 to 86,000. Neither was traced.
 
 **A sync that waits 1 ms** for the other leaders' entries was built again (3b7e4374), because one run on 18 nodes gave 55 us. In three alternating pairs on six nodes it cut syncs from 163 to 104 a second, but took 69, 71 and 63 us against 64, 69 and 62, and added 1 ms. Two pairs at 200 writes/s showed no gain either, so it was undone.
 
