@@ -20,6 +20,8 @@ import (
 const (
 	// MaxWait bounds the wait of any request in a node. Its client then tries again.
 	MaxWait = 3 * time.Second
+	// maxCreditWait replaces it in a SenderQueue, where a retry would start again at the tail. Both together fit in an attempt of the Go client.
+	maxCreditWait = 5 * time.Second
 	// unstatedTimeout is assumed in an overload for a caller that states none. It is
 	// short, because a long queue would serve nothing to a caller with a short one.
 	unstatedTimeout = 200 * time.Millisecond

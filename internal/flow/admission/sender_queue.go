@@ -121,7 +121,7 @@ func (q *SenderQueue[T]) RemoveAll() (items []T) {
 func (q *SenderQueue[T]) releaseMemory(item T) { q.account.Add(-item.GetSize() - RequestOverheadBytes) }
 
 func (q *SenderQueue[T]) checkWait(deadline Deadline, now time.Duration) *pb.Failure {
-	maxWait := min(cmp.Or(deadline.Timeout/2, MaxWait), MaxWait)
+	maxWait := min(cmp.Or(deadline.Timeout/2, MaxWait), maxCreditWait)
 	return q.backlog.CheckWait(now-deadline.Arrival, maxWait, cmp.Or(deadline.Timeout, unstatedTimeout), now)
 }
 
