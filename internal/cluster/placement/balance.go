@@ -28,8 +28,12 @@ const (
 
 func (n *node) isStable() bool { return n.LiveDuration >= stableDuration }
 
-// balance evens out the bytes and counts of all user shards.
+// balance evens out the bytes and counts of all user shards. It waits while
+// relief moves replicas, whose targets and links it would otherwise share.
 func (p *planner) balance() {
+	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.overload != nil && !n.overload.isInferred && n.leavingCount > 0 }) {
+		return
+	}
 	p.balanceBytes()
 	p.spread(keys.Range{}, ReasonBalance, func(s *shard, kind Kind, from, to *node, fromCount, toCount int) bool {
 		return fromCount-toCount >= max(minImbalance, fromCount/imbalanceDivisor) && isHarmless(s, kind, from, to) &&

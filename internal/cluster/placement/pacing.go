@@ -72,6 +72,8 @@ func (n *node) getMaxSendCount() int {
 	switch {
 	case n.overload == nil || n.overload.resource == pb.Resource_RESOURCE_DISK:
 		return machineMoveSlots
+	case n.needsUrgentMoves(): // One stream leaves gaps, as each of its steps waits for the core.
+		return max(int(n.Load.GetCoreCount()), 2)
 	case n.overload.resource == pb.Resource_RESOURCE_CPU:
 		return max(int(n.Load.GetCoreCount()), 1)
 	default:

@@ -371,20 +371,23 @@ func TestShardFarBelowTheKnownCapacityOfACoreIsNotSplit(t *testing.T) {
 	}
 }
 
-func TestSaturatedNodeSendsOneSnapshotForEachCore(t *testing.T) {
-	for _, coreCount := range []int{1, 2} {
+func TestSaturatedNodeSendsOneSnapshotForEachCoreOrTwoUrgentOnes(t *testing.T) {
+	for _, test := range []struct {
+		coreCount, writesPerSecond float64
+		sendCount                  int
+	}{{1, 200_000, 1}, {2, 200_000, 2}, {1, 300_000, 2}} {
 		m := newModel(18)
 		for _, n := range m.Nodes {
-			n.Load.CoreCount = float64(coreCount)
+			n.Load.CoreCount = test.coreCount
 		}
 		m.snapshotBytesPerSecond = 1 << 20
-		m.addShard(200_000, 1, 2, 3)
+		m.addShard(test.writesPerSecond, 1, 2, 3)
 		m.splitShard(m.Shards[0], 12)
 		sendCounts := map[ids.NodeID]int{}
 		for _, action := range m.run(t, time.Second) {
 			sendCounts[action.Source]++
 		}
-		require.Equal(t, map[ids.NodeID]int{1: coreCount, 2: coreCount, 3: coreCount}, sendCounts)
+		require.Equal(t, map[ids.NodeID]int{1: test.sendCount, 2: test.sendCount, 3: test.sendCount}, sendCounts, test)
 	}
 }
 
@@ -469,6 +472,19 @@ func TestBalanceReturnsNoBusyShardToARelievedNode(t *testing.T) {
 		require.False(t, action.Reason == ReasonBalance && relievedNodes[action.To], action)
 	}
 	require.True(t, relievedNodes[1])
+}
+
+func TestBalanceWaitsForTheMovesOfRelief(t *testing.T) {
+	m := newModel(12)
+	m.snapshotBytesPerSecond = 256 << 20
+	m.addShard(250_000, 1, 2, 3)
+	m.splitShard(m.Shards[0], 6)
+	for range 12 {
+		m.addShard(0, 4, 5, 6)
+	}
+	isBalance := func(action Action) bool { return action.Reason == ReasonBalance }
+	require.False(t, slices.ContainsFunc(m.run(t, 2*roundInterval), isBalance))
+	require.True(t, slices.ContainsFunc(m.run(t, time.Minute), isBalance))
 }
 
 func TestFollowersStayUntilTheLeadersHaveLeft(t *testing.T) {
