@@ -467,11 +467,14 @@ func TestBalanceReturnsNoBusyShardToARelievedNode(t *testing.T) {
 	}
 	m.Shards[0].Load.DiskBytes = 2 << 30
 	relievedNodes := map[ids.NodeID]bool{}
-	for _, action := range m.run(t, reliefMemory/2) {
+	actions := m.run(t, time.Minute)
+	// The sale ends, and leaves the relieved nodes with the least work.
+	m.Shards = slices.DeleteFunc(m.Shards, func(s Shard) bool { return s.Load.WritesPerSecond > 1000 })
+	for _, action := range append(actions, m.run(t, reliefMemory/2)...) {
 		relievedNodes[action.From] = relievedNodes[action.From] || action.Reason == ReasonCPU
 		require.False(t, action.Reason == ReasonBalance && relievedNodes[action.To], action)
 	}
-	require.True(t, relievedNodes[1])
+	require.True(t, slices.ContainsFunc(m.run(t, reliefMemory), func(action Action) bool { return relievedNodes[action.To] }))
 }
 
 func TestBalanceWaitsForTheMovesOfRelief(t *testing.T) {
