@@ -13,6 +13,13 @@
 
 In the three nodes' CPU profiles, one run each, the recording functions took 0.31% at 285,000 writes/s from 16 clients, 0.21% at 60,000 writes/s from 1,000 clients, and 0.41% at 200,000 reads/s. That omits the copies in `newSubmittedCalls`, whose whole cost was 1.1%, 0.3% and 1.3%.
 
+The commit and its parent ran alternately, with one core for each node and data in tmpfs, on reserved cores of a busy machine (`bench onsale --no-split --callers 4096 --connections 16`, 5 or 6 s). The noise exceeds the difference of the means, 3%, so these runs neither show nor exclude a cost of that size.
+
+| Applied writes/s, in thousands | | | | | | | | | Mean |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 144 | 122 | 138 | 103 | 149 | 174 | 159 | 215 | 150 |
+| After | 108 | 134 | 134 | 143 | 117 | 170 | 148 | 208 | 145 |
+
 Not built: sampling a few calls of each entry, which miscounts mixed operations; and returning the stages to the gateway, which changes the forward's format and its plain responses. A gateway lists a slow forward as a row of its own instead.
 
 **The slow log** keeps the slowest of each 10 s. A ring of the latest would lose the start of an overload within a second, and a threshold would need tuning.
