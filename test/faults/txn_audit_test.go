@@ -27,8 +27,9 @@ import (
 )
 
 var (
-	txnFaultCount = flag.Int("txn-faults", 4, "faults in TestTransactionHistory")
-	txnLosesData  = flag.Bool("txn-disk-faults", false, "include the faults that lose a disk in TestTransactionHistory")
+	txnFaultCount    = flag.Int("txn-faults", 4, "faults in TestTransactionHistory")
+	txnMergeDuration = flag.Duration("txn-merge-duration", 0, "how long TestTransactionHistoryThroughMerges injects faults")
+	txnLosesData     = flag.Bool("txn-disk-faults", false, "include the faults that lose a disk in TestTransactionHistory")
 )
 
 // burstRequestCount concurrent requests on so few keys make most of them time out behind locks.
@@ -211,6 +212,66 @@ func TestTransactionHistory(t *testing.T) {
 			a.sendBurst()
 		}
 	}
+	a.checkHistory()
+}
+
+// splitOrMerge removes the boundary before a random partition, or creates it. It ignores errors, because it races with faults.
+func (a *txnAudit) splitOrMerge() {
+	ctx, cancel := context.WithTimeout(a.t.Context(), 2*time.Second)
+	defer cancel()
+	admin, key := a.cluster.Admin(), fmt.Appendf(nil, "%s%02d/", txnPrefix, rand.IntN(chooseOne(hotPartitionCount+1, txnPartitionCount)))
+	listing, err := admin.ListShards(ctx, &pb.ListShardsRequest{Start: key, End: append(slices.Clone(key), 0)})
+	if err != nil || len(listing.Shards) == 0 {
+		return
+	}
+	shard := listing.Shards[0].Route.GetShard()
+	if !bytes.Equal(shard.GetStart(), key) && rand.IntN(2) == 0 {
+		if _, err := admin.SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard.GetId(), Key: key, Verify: true}); err == nil {
+			a.history.count("split")
+		}
+		return
+	}
+	for ; ; time.Sleep(2 * pollInterval) {
+		if response, err := admin.MergeShards(ctx, &pb.MergeShardsRequest{ShardId: shard.GetId()}); err != nil {
+			return
+		} else if response.Merge != nil {
+			a.history.count("merge")
+			return
+		}
+	}
+}
+
+// TestTransactionHistoryThroughMerges is TestTransactionHistory while the boundaries among its keys keep changing.
+func TestTransactionHistoryThroughMerges(t *testing.T) {
+	if *txnMergeDuration == 0 {
+		t.Skip("it runs only with -txn-merge-duration")
+	}
+	a := startTxnAudit(startAudit(t))
+	end := time.Now().Add(*txnMergeDuration)
+	var operators sync.WaitGroup
+	defer operators.Wait()
+	for range 2 {
+		operators.Go(func() {
+			for ; time.Now().Before(end) && !t.Failed(); time.Sleep(rand.N(200 * time.Millisecond)) {
+				a.splitOrMerge()
+			}
+		})
+	}
+	for index := 0; time.Now().Before(end) && !t.Failed(); index++ {
+		if f, target := chooseOne(allFaults...), rand.IntN(nodeCount); !f.losesData {
+			t.Logf("%v: %s of node%d", getTime(), f.name, target)
+			f.inject(a.audit, target)
+			time.Sleep(rand.N(2 * time.Second))
+			f.heal(a.audit, target)
+			a.history.count("fault " + f.name)
+			a.waitForTransactions()
+			time.Sleep(rand.N(2 * time.Second))
+		}
+		if index%8 == 7 {
+			a.restoreBackup()
+		}
+	}
+	operators.Wait()
 	a.checkHistory()
 }
 

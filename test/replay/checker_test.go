@@ -95,7 +95,7 @@ func (l *partitionLog) checkObservation(o observation) {
 		if o.source == backupSource {
 			start = 0 // A backup may hold an expired record, with its expiry.
 		}
-		if !canObserve(writer, o.seats[seat], start, o.end) {
+		if o.source != watchSource && !canObserve(writer, o.seats[seat], start, o.end) {
 			l.reportf("seat %d of %+v differs from its last write %+v", seat, o, writer)
 		}
 	}

@@ -43,11 +43,13 @@ type run struct {
 	clients      []*client.Client
 	unaryClients []pb.KVClient
 	start        time.Time
+	replicaCount int
 	// extraSteps are repeated beside the standard workload.
 	extraSteps []func()
 
 	lastWriteID, childCount atomic.Int64
 	histories               [partitionCount]partitionHistory
+	logs                    []*partitionLog // set by checkHistories
 	backups                 []*clusterState
 	rangeHistory            rangehistory.History
 
@@ -103,7 +105,7 @@ func TestRollingUpgrade(t *testing.T) {
 
 func startRun(t *testing.T, options localcluster.Options) *run {
 	options.NodeCount = nodeCount
-	r := &run{t: t, cluster: harness.StartCluster(t, options), start: time.Now(), eventCounts: map[string]int{}}
+	r := &run{t: t, cluster: harness.StartCluster(t, options), start: time.Now(), replicaCount: 3, eventCounts: map[string]int{}}
 	for index, endpoint := range r.cluster.Endpoints() {
 		kv, err := client.New(harness.NewContext(t), client.Config{Endpoints: r.cluster.Endpoints()})
 		require.NoError(t, err)
@@ -160,12 +162,11 @@ func (r *run) recordAndCheck(injectFault func()) {
 }
 
 func (r *run) checkHistories(final *clusterState) {
-	var logs []*partitionLog
 	var violations []string
 	for partition := range r.histories {
 		history := &r.histories[partition]
-		logs = append(logs, checkPartition(history, final.markerVersions))
-		violations = append(violations, logs[partition].violations...)
+		r.logs = append(r.logs, checkPartition(history, final.markerVersions))
+		violations = append(violations, r.logs[partition].violations...)
 		r.eventCounts["read"] += len(history.observations) - len(r.backups) - 1
 		for _, w := range history.writes {
 			if r.eventCounts[string(w.outcome)]++; w.outcome == unknown && w.version != 0 {
@@ -181,14 +182,14 @@ func (r *run) checkHistories(final *clusterState) {
 		r.t.Errorf("one of %d violations: %s", len(violations), violation)
 	}
 	for _, backup := range r.backups {
-		assert.NoError(r.t, checkBackup(logs, backup))
+		assert.NoError(r.t, checkBackup(r.logs, backup))
 	}
 	for _, event := range []string{string(applied), string(conflict), "read"} {
 		assert.Positive(r.t, r.eventCounts[event], "count of %q", event)
 	}
 }
 
-// verifyReplicas requires that each shard has three equal replicas, and neither splits nor moves.
+// verifyReplicas requires that each shard has replicaCount equal replicas, and neither splits nor moves.
 func (r *run) verifyReplicas(t *assert.CollectT, verified map[uint64]bool) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 20*time.Second)
 	defer cancel()
@@ -202,7 +203,7 @@ func (r *run) verifyReplicas(t *assert.CollectT, verified map[uint64]bool) {
 		require.False(t, shard.Moving || shard.Split.GetState() == pb.Split_STATE_RUNNING, "%v", shard)
 		response, err := r.cluster.Admin().VerifyShard(ctx, &pb.VerifyShardRequest{ShardId: id})
 		require.NoError(t, err, "%v", shard)
-		require.Len(t, response.Verifications, 3)
+		require.Len(t, response.Verifications, r.replicaCount)
 		for _, result := range response.Verifications {
 			require.Empty(t, result.Error, "%v", shard)
 		}

@@ -61,13 +61,13 @@ func (r *run) runCommand() {
 }
 
 // mergeWithPrevious repeats its request through the moves that the merge needs.
-func (r *run) mergeWithPrevious(ctx context.Context, shardID uint64) {
+func (r *run) mergeWithPrevious(ctx context.Context, shardID uint64) *pb.Split {
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		if response, err := r.cluster.Admin().MergeShards(ctx, &pb.MergeShardsRequest{ShardId: shardID}); err != nil {
-			return
+			return nil
 		} else if response.Merge != nil {
 			r.logEvent("merge", shardID)
-			return
+			return response.Merge
 		}
 	}
 }
