@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"math/rand/v2"
+	"path"
 	"slices"
 	"syscall"
 	"testing"
@@ -56,6 +58,34 @@ func (s *mergeScenario) keepRightServing() (record *pb.Split, release func()) {
 }
 
 var withShortRetirement = withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Second })
+
+func (s *mergeScenario) measureStore(m *Machine, shardID uint64) (byteCount int64) {
+	directory := s.listStores(m, shardID)[0]
+	names, err := m.Disk.List(directory)
+	s.NoError(err)
+	for _, name := range names {
+		info, err := m.Disk.Stat(path.Join(directory, name))
+		s.NoError(err)
+		byteCount += info.Size()
+	}
+	return byteCount
+}
+
+// Otherwise the pause grows with the number of concurrent merges.
+func TestEarlierRowsAreFlushedBeforeMergePausesWrites(t *testing.T) {
+	runMergeScenario(t, func(s *mergeScenario) {
+		value := make([]byte, 600<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		s.put(leftKey, string(value))
+		s.put(rightKey, string(value))
+		var flushedBytes int64
+		s.OnFailpoint(s.leader, "merge.freeze.before", func(m *Machine) {
+			flushedBytes = min(s.measureStore(m, s.leftID), s.measureStore(m, s.rightID))
+		})
+		s.completeMerge()
+		s.Greater(flushedBytes, int64(len(value)))
+	}, withUniformDisks, withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = 0 }))
+}
 
 // M1, M6.
 func TestOldLeaderOfMergedParentServesNothingStale(t *testing.T) {

@@ -9,8 +9,13 @@ import (
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
-// maxMergeFlushBytes bounds the memory tables of a replica that is ready for a merge, because writes wait for their flush.
-const maxMergeFlushBytes = 8 << 20
+// Writes wait for the flush of a frozen parent's memory tables, and concurrent merges share the disk.
+const (
+	// maxMergeFlushBytes bounds those of a replica that is ready for a merge.
+	maxMergeFlushBytes = 8 << 20
+	// maxEarlyRowBytes is the bound until the rows from before the merge's begin entry are flushed.
+	maxEarlyRowBytes = 256 << 10
+)
 
 // MergeParent is a replica that has frozen for a merge, and has flushed.
 type MergeParent struct {
@@ -66,10 +71,12 @@ func (a *applier) offerForMerge() {
 func (s *splitReporter) prepareMerge() (isReady bool) {
 	r := s.replica
 	var readyID uint64
-	switch {
+	switch store, beginIndex := r.applied.store, ids.Index(r.applied.Split.GetBeginIndex()); {
 	case !reshard.IsRunning(r.applied.Split):
-	case r.applied.store.MemoryBytes() > maxMergeFlushBytes:
+	case store.MemoryBytes() > maxMergeFlushBytes:
 		r.FlushThrough(r.applied.Entry.Index)
+	case store.MemoryBytes() > maxEarlyRowBytes && store.DurableIndex() < beginIndex:
+		r.FlushThrough(beginIndex)
 	case r.group.leaderID != 0 && !r.recovery.isActive() && !r.applier.isPending() && r.GetStoreFailure() == nil && !r.shared.isDiskFull() &&
 		r.applied.Entry.Index >= s.previousCommit:
 		readyID = r.applied.Split.Id
