@@ -33,3 +33,7 @@ The question: do the processor limit and the leaders' batches of forwards lower 
 - **The sale failed 75,186 requests, and 6 ended as unknown**, 10 to 16 s after the surge, in two children whose moves took 10.6 and 17.3 s. Two of the sale's three nodes had 1.2 to 2.2 of their four cores stolen. One run cannot tell that cause from a regression. Other shards failed 3,355.
 - The packet count is the host's, and includes the TCP of its tunnel. One machine sent 412,000 segments while its node sent at most 226,000 messages and responses. 7502f6a's 3.7 is inflated in the same way.
 - Two variants were to follow on the same machines. Both are void, because their roles started while the previous run's nodes were still up.
+
+## The third run
+
+The questions: were the second run's failures a regression, and does the loss of a zone still fail requests now that relief makes fewer moves? The set-up is the same.
