@@ -23,7 +23,7 @@ The load needs 1.1 times a leader's link. At 7b3dfdd4, 19 of 64 seeds failed wri
 | The limit is 64 KiB. Only a node whose last drain succeeded drains longer | 0 of 64 | | any break in the suspicion counted as a success; 23 of 36 failed |
 | And a success must halve the round trip (kept) | 0 of 48 | | none seen in 24 seeds |
 
-Two of those 48 seeds still changed their leader once.
+Two of those 48 seeds still changed their leader once. At 501d8cf, all 64 seeds pass, and so do 24 of each variant of the test below.
 
 ## The cutover on a slow network
 

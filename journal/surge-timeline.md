@@ -97,3 +97,4 @@ Each of those now has a rule, and a test in placement's model. None has run on t
 - A paced move from a full core takes 5 to 16 s, and cannot become urgent later.
 - At 150,000/s, each of nine leaders must move, at 2 to 4 s for each wave. Gateways then take 60 to 70% of every other core.
 - `TestSurgeOnBusyClusterFailsNoRequest` keeps its milder load. Its first one, 1.4 times the capacity, is now 111,000 to 131,000/s, and its six cores served 96,000 to 109,000/s in all. Two runs of three passed, and one failed 69,659 requests.
+- Its milder load is no longer mild: cheaper writes raised it to 87,000 to 109,000/s. Three runs at 501d8cf passed, with worst seconds of 422, 1,573 and 3,949 ms. The last served 70,000 to 81,000/s for several seconds; that was not traced.
