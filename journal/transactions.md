@@ -73,11 +73,27 @@ Three nodes and the driver share three cores of a busy machine, on tmpfs. The ov
 | Two unbounded counters in every transaction; 4, 64 and 1,000 callers | 171, 155 and 103 transactions/s |
 | 128 partitions, median: small values; 4 MiB | 3.4 ms; 51 ms |
 
+### Three shards, and etcd
+
+All runs are on tmpfs and reserved cores, and none had a violation. [docs/performance.md](../docs/performance.md#blocking-callers-and-checkouts) has the three runs of 30,000 checkouts/s on three shards, through a split. None failed a request; 1.3 to 1.6% were conflicts.
+
+**One shard serves 14,000 to 17,000 checkouts/s,** because its leader evaluates ten steps for each in order. At twice that load it never split: 9 s with three cores a node. The excess waited in the coordinators' windows, before any gateway had counted it, so the leader saw as many arrivals as it served. A queued transaction now counts as two steps for each part when it arrives, and as none when it starts. `TestShardReportsTheDemandOfQueuedTransactions` saw a third of the demand without that.
+
+ONESHARD
+
+**Links took 15% of the nodes' CPU,** a quarter of it in the ordered step. Each batch was sorted, although nearly all its links lay inside stored ones, and only raised versions. A binary search now absorbs those: `BenchmarkAddLinkOfScatteredKeys` went from 2.1, 1.9, 2.1 to 0.9, 0.9, 1.1 us. The table's B-trees are next, with 9% of the CPU in their searches, and 27% of the ordered step.
+
+`go run . --cores-per-node 2 --mix checkout-no-counter --preload-bytes 8000000 --connections 16 --p99-limit 100ms --allow-slow-seconds` in `bench/peers`, in alternating searches. splitkv splits in each trial.
+
+| Further flags | splitkv, checkouts/s | etcd | Ratios | CPU for each, us |
+|---|---|---|---|---|
+| `--duration 4s`, before the change to links | 15,192, 16,046, 14,025 | 8,066, 6,840, 8,762 | 1.9, 2.3, 1.6 | 207-243; etcd 451-521 |
+| `--duration 6s --initial-parts 3 --surge-at 2s --split-at 3s` | 15,987, 13,505, 14,660 | 7,087, 6,412, 7,617 | 2.3, 2.1, 1.9 | 269-304; etcd 501-586 |
+
+With two cores, the CPU limits both, so three shards gain nothing. etcd has one log, and so commits a checkout in one entry, where splitkv takes eight steps. The comparison has not run with eight cores a node.
+
 ## What remains
 
-- Two targets are unmeasured, because they need a whole machine: 30,000 checkouts/s (`bench onsale --local-nodes 3 --cores-per-node 8 --mix checkout --parts 3 --rate 30000`), and twice the rate of etcd (`go run . --mix checkout-no-counter` in `bench/peers`, whose transactions of several keys have never run).
-- Merges do not exist yet. A merged child needs the union of its parents' tables, and scenarios in which the merge follows an abort, or falls between two releases.
-- Recovery of a shard that has lost its majority must report the intents whose home it was. The sweeper would abort them.
 - While a home has no majority, its intents block their keys in other shards. That is inherent in two-phase commit.
 - A node that stops does not wait for its releases, so a rolling restart can delay a key by a second.
 - An abort takes about 250 bytes of the table for 11 s. Above 12,000 aborts/s in one shard, they would fill it. A coordinator that has heard the refusal could forget it at once.

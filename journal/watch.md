@@ -8,7 +8,7 @@ Seat maps polled the hot leader, and nothing told a service that a hold had expi
 
 **A position is only a log index.** A child's log starts at its parent's cutover, so indexes rise along a lineage, and exactly one shard has the entry after a given index for a given key. A cursor needs no shard IDs, and a split needs no handover. Other stores lost events in that handover: a position off by one, a restart from the first position, a parent deleted before its consumers knew the children.
 
-**Nodes poll; replicas do not push.** A reply names a range and an interval of indexes, and applies to any subscription that it covers. A push would have needed registration, flow control and a separate path for catching up. Here a slow watcher is unsubscribed, and reads the log later. The price is that polls are 5 to 10 ms apart on a busy shard. The log itself is thus the one subscription to applied entries, and the applier has no hook.
+**Nodes poll; replicas do not push.** A reply names a range and an interval of indexes, and applies to any subscription that it covers. A push would have needed registration, flow control and a separate path for catching up. Here a slow watcher is unsubscribed, and reads the log later. The price is that polls are 1 to 10 ms apart on a busy shard. The log itself is thus the one subscription to applied entries, and the applier has no hook.
 
 **The log stays behind when a replica goes.** Three ways to keep a cursor valid after a split or a move:
 
@@ -25,7 +25,7 @@ Seat maps polled the hot leader, and nothing told a service that a hold had expi
 
 **Marks are entries.** A watched shard that is idle logs an empty entry every 400 ms. A follower that is cut off applies none.
 
-**Polls are hedged.** A source that is dead, cut off or removed looks like an idle shard, so events stalled for 1.2 to 2.4 s after each move or failover. A poll that is unanswered for 100 ms now also goes to the other replicas, and the first to serve it becomes the source. The price is that an idle watched shard, or one whose replies take that long, is polled on every replica. Routes would have been a cheaper signal, but they may be stale. A probe without events would always beat a large reply on a slow link. Neither was built.
+**Polls are hedged.** A source that is dead, cut off or removed looks like an idle shard, so events stalled for 1.2 to 2.4 s after each move or failover. A poll that is unanswered for four times the usual duration, 10 to 100 ms, also goes to the other replicas, and the first to serve it becomes the source. The price is that an idle watched shard, or one whose replies take that long, is polled on every replica. Routes would have been a cheaper signal, but they may be stale. A probe without events would always beat a large reply on a slow link. Neither was built.
 
 **Cursors last 15 minutes, not an hour.** A start replays the whole log ([log-retention.md](log-retention.md)), and an hour of a sale would be tens of GiB.
 
@@ -111,9 +111,31 @@ So the write p99 doubles even without watchers in the writers' process. The node
 - Prototype 1: subscriptions at one index share it, events are encoded once, a client's watches share a node, and a busy feed hedges after 10 ms.
 - Prototype 2: watchers of equal requests also share one encoded response, which is appended to their calls without a visit to them.
 
-Neither is merged: they lack tests of their own, further seeds and alternating runs.
+`go run . --watchers 1000 --etcd-rate 2000 --splitkv-rate 2000 --repeats 1 --duration 3s --preload-bytes 4000000 --connections 16` in `bench/peers`, once on shared cores in /dev/shm, gave etcd a lag of 0.09 ms at p50 and 0.9 ms at p99, and splitkv 3.3 and 6.3 ms, which matches its interval between polls of 5 ms.
 
-`go run . --watchers 1000 --etcd-rate 2000 --splitkv-rate 2000 --repeats 1 --duration 3s --preload-bytes 4000000 --connections 16` in `bench/peers`, once on shared cores in /dev/shm, gave etcd a lag of 0.09 ms at p50 and 0.9 ms at p99, and splitkv 3.3 and 6.3 ms, which matches its interval between polls.
+### One response for all watchers of a range
+
+Both prototypes are now the implementation. The simulation's watchers had each had a call of their own, so none had used a cohort's allowance or a batch; half of them now share one call to each node. 32 further seeds passed. The TypeScript client would have read a batch's omitted response as an empty one, and lost its events and its cursor. A review found that before the merge, and it has a test.
+
+The runs below are in /dev/shm on reserved cores, and none had a violation. [docs/performance.md](../docs/performance.md#seat-maps) has the first layout's command.
+
+| Nodes x cores; watchers' cores | Watchers | Write p50; p99 (ms) | Lag p50; p99 (ms) | Servers' us a write |
+|---|---|---|---|---|
+| 4 x 3; 8, six moves | 0 | 5.4, 7.2, 5.6; 23, 25, 13 | | 39, 47, 35 |
+| | 10,000 | 6.1, 5.9, 6.2; 13, 14, 13 | 7.3, 7.0, 7.3; 22, 21, 21 | 56, 61, 57 |
+| 3 x 2; 3, no move | 0 | 5.5; 11 | | 26 |
+| | 10,000 | 5.9, 5.6; 14, 14 | 11, 10; 65, 72 | 40, 37 |
+| | The same, ten minutes later | 7.3, 6.2; 20, 21 | 20, 14; 135, 99 | 47, 42 |
+
+**The write latency is at its target's edge.** The medians of p50 differ by 10%, and the runs without watchers differ more than that among themselves. Watchers add 11 to 22 us of CPU to a write. In the second layout's profile, the hub has 7% of the nodes' time, gRPC's writer 5%, the lookups of replaced records 4%, and the calls' handlers 3%.
+
+**With three cores, the receiver is the limit.** The watchers' process takes 2.8 us for each of 900,000 events a second: 30% to decode, 22% in the checker, and most of the rest to wake a goroutine for each response. It allocates about 550 MB/s, and each collection, every 1 to 1.5 s, took 50 to 80 ms. In a trace by tenths of a second, the highest lags, of 140 to 250 ms, came at those collections. The earlier 141 to 182 ms were also measured with three cores, so they compare with 65 to 135 ms, not with 21.
+
+**etcd's median lag is lower,** 0.06 to 0.2 ms against 0.5 to 1.0. Its watchers are on its leader, whose apply both answers the write and sends the event. Here two thirds of the watchers are on followers, which learn of the commit one message later, and polls of a local replica are at least 1 ms apart, which is half a millisecond on average. Lowering that interval from 5 ms took the small run from 3.3; 6.3 ms to 0.5; 2.0 ms, against etcd's 0.06; 1.0. With 10,000 watchers at 6,000 writes/s, near etcd's capacity for checkouts, the p99 is 30, 38, 40 ms against 49, 37, 44, probably both that of a watchers' process with two cores. etcd was not run at 60,000 writes/s.
+
+### Merges
+
+A merge's child starts above both parents' indexes, and a poll at a parent's last index continues there. `TestWatchersOfEachParentFollowMergesAndSplits` has the subscribers of an absorbed range and the span that a split and a merge leave over, and fails without that step. `TestWatchReportsTransactionWhoseLocksAMergeInherits` has inherited locks, and fails if the child lacks them.
 
 ### Expiries under overload
 
@@ -121,10 +143,8 @@ Neither is merged: they lack tests of their own, further seeds and alternating r
 
 ## Remaining
 
-1. With 10,000 watchers, the targets of a p99 lag of 25 ms and 10% more write latency are missed. The lag with moves is probably the 100 ms before a poll of a removed replica is hedged. Compare with etcd at the full load.
-2. A node decodes each entry once, but encodes each watcher's response by itself, and visits every subscription for each reply.
-3. An idle watched shard never quiesces. Its marks could come from a round of reads in place of an entry.
-4. A shard serves one start at a time for each node. A new leader scans all its watched rows before their expiries are timely.
-5. A drained node takes its retained log with it. A longer retention needs the faster start first.
-6. A merge must start its child above both parents' indexes, let a poll continue from each parent's last index, and join their leases. The bugs that others had there (a hung subscriber of the absorbed range, inherited locks, a leftover span) have no scenario until merges exist. A forced recovery must end the lease, and a range delete needs an event.
-7. A client leaves a silent node only after 5 s, which probably explains the lag under a pause. Under overload, expiries came later than the promised second.
+1. The Go client takes about 2 us and 600 bytes for an event. A process with 10,000 busy watches needs more than three cores for a lag of 25 ms.
+2. An idle watched shard never quiesces. Its marks could come from a round of reads in place of an entry.
+3. A shard serves one start at a time for each node. A new leader scans all its watched rows before their expiries are timely: with one watcher of the whole sale and six moves, they came up to 729 ms late.
+4. A drained node takes its retained log with it. A longer retention needs the faster start first.
+5. A client leaves a silent node only after 5 s, which probably explains the lag under a pause. On an overloaded disk, expiries come later than the promised second.
