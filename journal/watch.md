@@ -115,7 +115,7 @@ So the write p99 doubles even without watchers in the writers' process. The node
 
 ### One response for all watchers of a range
 
-Both prototypes are now the implementation. The simulation's watchers had each had a call of their own, so none had used a cohort's allowance or a batch; half of them now share one call to each node. 32 further seeds passed. The TypeScript client would have read a batch's omitted response as an empty one, and lost its events and its cursor. A review found that before the merge, and it has a test.
+Both prototypes are now the implementation. The simulation's watchers had each had a call of their own, so none had used a cohort's allowance or a batch; half of those in the random tests now share one call to each node. 32 further seeds passed. The TypeScript client would have read a batch's omitted response as an empty one, and lost its events and its cursor. A review found that before the merge, and it has a test.
 
 The runs below are in /dev/shm on reserved cores, and none had a violation. [docs/performance.md](../docs/performance.md#seat-maps) has the first layout's command.
 
@@ -131,7 +131,7 @@ The runs below are in /dev/shm on reserved cores, and none had a violation. [doc
 
 **With three cores, the receiver is the limit.** The watchers' process takes 2.8 us for each of 900,000 events a second: 30% to decode, 22% in the checker, and most of the rest to wake a goroutine for each response. It allocates about 550 MB/s, and each collection, every 1 to 1.5 s, took 50 to 80 ms. In a trace by tenths of a second, the highest lags, of 140 to 250 ms, came at those collections. The earlier 141 to 182 ms were also measured with three cores, so they compare with 65 to 135 ms, not with 21.
 
-**etcd's median lag is lower,** 0.06 to 0.2 ms against 0.5 to 1.0. Its watchers are on its leader, whose apply both answers the write and sends the event. Here two thirds of the watchers are on followers, which learn of the commit one message later, and polls of a local replica are at least 1 ms apart, which is half a millisecond on average. Lowering that interval from 5 ms took the small run from 3.3; 6.3 ms to 0.5; 2.0 ms, against etcd's 0.06; 1.0. With 10,000 watchers at 6,000 writes/s, near etcd's capacity for checkouts, the p99 is 30, 38, 40 ms against 49, 37, 44, probably both that of a watchers' process with two cores. etcd was not run at 60,000 writes/s.
+**etcd's median lag is lower,** 0.06 to 0.2 ms against 0.5 to 1.0. Its watchers are on its leader, whose apply both answers the write and sends the event. Here two thirds of the watchers are on followers, which learn of the commit one message later, and polls of a local replica are at least 1 ms apart, which is half a millisecond on average. Lowering that interval from 5 ms took the small run from 3.3; 6.3 ms to 0.5; 2.0 ms, against etcd's 0.06; 1.0. With 10,000 watchers at 6,000 writes/s, the p99 is 30, 38, 40 ms against 49, 37, 44, probably both that of a watchers' process with two cores. etcd was not run at 60,000 writes/s.
 
 ### Merges
 
