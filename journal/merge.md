@@ -38,6 +38,10 @@ The archive's replay went depth first. After a split, a merge and another split,
 | A per-shard backup read to the shard's end | `ReadShardRequest.end` |
 | `shard recover` needed one survivor that covers the lost shard | It recovers a merged range in parts if only the parents survive |
 
+The command of 7502f6a makes the first two assumptions itself. Under merges its per-shard backup and its resumed loads fail with an error; none gave a wrong result. Its `split list` panicked on a merge, which has one child, and nodes now spare it that.
+
+Each merge renewed the parents' retry results, so a range that merged often never dropped one. The child now leaves out those that have expired.
+
 ## Automation
 
 The mark of an automatic boundary is in the applied state, not in the descriptor, so clearing it needs no generation and clients never see it. The claim checks it, so a stale report cannot remove a boundary that `shard prepare` has kept. The first design let prepared boundaries expire after 30 days; they now stay, because a sale can be prepared months ahead.
