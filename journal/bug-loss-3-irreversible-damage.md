@@ -36,3 +36,9 @@ The catalog's new field `damage` says what can bring the replica back. Both earl
 The directories that the binary of 729ebc2 left after `split/kill-during-start-then-split.sh`, `crashes/write-errors-discard-all-replicas.sh` and `crashes/verify-read-error-discards-replicas.sh` served again under the new one, and passed `shard verify`. Those of `crashes/cut-errors-discard-all-replicas.sh` did not, and cannot: 729ebc2 had deleted the parent's store and log on every node 1.2 s after marking it. That shard needs a backup.
 
 **Cost.** A store that is really damaged is reread up to its first bad table at each inspection. A frozen parent keeps its space until its damaged child has been replaced.
+
+## The resulting rules
+
+A failed read of a store's own files stops its replica: a wrong checksum, a missing or truncated file, or I/O errors for 1.5 s. Failed writes are retried, and [stop a running replica](../docs/recovery.md#disk-problems) only if its shard has a healthy majority without it. A leader whose store fails either way hands over. A stopped replica keeps its files until a snapshot has replaced them, and returns to service if they verify before that, unless it has wrong rows or has dropped log entries that the store lacks. It deletes them earlier only if the snapshot needs their space, and a majority has committed an entry without it. A child that stops before its first flush keeps its parent, which can rebuild it, unless the node [needs that space](../docs/storage.md#when-a-disk-fills).
+
+The children of a link cut share files. Damage that a replica, a cut or a backup finds makes the node check the other stores that link the file. Damage outside a store's range is only logged.

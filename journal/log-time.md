@@ -189,3 +189,18 @@ stay on disk for minutes on a small shard, and hours on a 25 GB one.
 - A due read took the next entry to have raised log time. A control entry is proposed even
   while the time is unknown, so the read then served the expired hold. It was found by reading,
   once recovery began to propose such entries; they now wait for the time if a read is due.
+
+## The resulting rules
+
+**How the leader knows the time.** It trusts no single clock, not even its own. About once a second while a shard has requests, it pings all voters at once, and takes the range of time that a majority of the replies supports. Records expire by the early end of that range, and TTLs count from its late end. Replies to different pings are never combined, so the same majority must be correct only for one round trip.
+
+A leader may have been suspended since those pings, together with its clocks. So each request that depends on the time also needs newer readings from the other voters:
+
+| Request | The other clock | Extra round trips |
+|---|---|---|
+| A read | the followers', in the round trip that confirms the read | none |
+| A write that sets a TTL, or may read a record with one | the voters', which the leader pings first | one |
+
+A TTL counts from no earlier than the result of those pings. Concurrent writes to shards with the same voters share them, so a leader pings each set of voters at most once a millisecond. If a follower's clock disagrees with the range, reads wait for such pings too.
+
+The Go client takes deadlines and `SettledAt` only from a time that a majority of some shard's clocks has reached. A node without replicas copies that time from another. Until a node has it, its responses set `cluster_time_unconfirmed`, and a plain gRPC caller must not rely on their time.

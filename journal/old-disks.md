@@ -124,3 +124,15 @@ seeds corrupt one machine only, so it was found by reading the change. A log tha
 contains the snapshot's entry is now kept, and a snapshot from before the log's start
 is taken only from a leader. That was not enough either: a paused leader of an earlier
 term did the same. The leader's term must now reach that of the log's last entry.
+
+## What a disk is checked against
+
+A disk cannot tell that it is old, so it is checked against what is not on it:
+
+| Record | Catches |
+|---|---|
+| A file in the machine's memory, which all copies of the directory share, whatever their paths | any copy but the last that ran on this machine since its boot |
+| Each other node's record of the disk's *epoch*, which rises with every start that the file does not confirm. A shard's members relay it to each other, and to those added later | that last copy too, if a newer one has run elsewhere |
+| The hypervisor's generation counter, in `/dev/vmclock0` | a virtual machine that resumes from a snapshot. The process restarts itself before it sends a message or takes a request, and recovers as after a reboot |
+| Each other node's record of the node's last message, and the checksums of log entries | such a machine without that counter, if the nodes that it reaches have exchanged messages with it since the snapshot, or hold entries that it has forgotten. A replica whose entries have diverged deletes them, and is reported as corrupt until its files have verified |
+| For a replica that lists no other voter: the `--join` addresses, the node registry, a peer that the file names, and any node that reaches it. Each must answer | a copy from before the cluster grew |
