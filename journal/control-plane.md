@@ -121,3 +121,27 @@ In the simulation, twice the unbatched packet limit for 20 s causes no election 
 The busiest machine held 380 sockets before the cut and at most 438 during repair. Status had the right nodes and shards at each reading from 7 s after the cut. It took 3.1 to 4.2 s, waiting for the two lost shards, and 7.2 s once, when that wait followed the election; both waits now share 4 s. Repair ran at 38 shards a second under load, 130 without, and ended 67 s after the cut.
 
 At 05a09ff, 132 local processes at 1,650/s lost the system leader's zone to SIGSTOP: no request failed, every key was checked, and status took at most 3.2 s. The fixes have not run on 1,000 machines.
+
+## The resulting paths
+
+- **Reports.** Each node reports once a second, up to four times a second under pressure, and at once when a shard that it leads changes. A report lists only changes. Liveness, load and leadership are never written to the log.
+- **Routes.** Every node caches every route and address. Each record carries a durable revision, and a node asks for what follows its own; any node can answer. The end of a move and each new shard are pushed. A change of leader is not: the first forwarded request corrects the hint.
+- **Report relays.** The nodes of one zone among 128 consecutive IDs form a group. About 32 nodes in all, and at least one of each group, report to the leader and relay for the rest. Relays and their failover order follow from the registry, so a slow leader never draws every node to itself. The registry marks dead nodes, which are skipped.
+- **Status.** `cluster status`, `shard list` and the dashboard ask the shards' leaders if those are on at most 32 nodes. Otherwise they read the reports, with `age_seconds`, and say "unknown" for a shard that has none. `cluster status` waits at most 4 s for the shards, and with `--wait` accepts only reports made after it began.
+- **IDs.** Node, shard and split IDs are never reused. If a join is interrupted, the next one from that directory removes the unused ID. The last 2,048 splits are kept.
+- **Addresses.** A node may restart at a new address. Members of the system shard that move together find each other through any other node. An address that the registry does not confirm expires once the system shard has been reachable for 8 s. If all nodes move at once, give them the same new addresses in `--join`, and start them in any order.
+
+A machine that exchanges packets with all others stops serving its own shards. So each step of the control plane has a bounded number of contacts:
+
+| Step | Path |
+|---|---|
+| `cluster init` | a tree in which each founder calls 16 others |
+| Reports, routes, the cluster version | the [report relays](../docs/cluster.md#the-directory): about 32 nodes for the system leader, and at most 128 for a relay |
+| Calls to the system leader, and its commands | the path of the node's reports, or its reverse |
+| The steps of a consistent backup | the same, above 128 nodes. While the system shard is down, the coordinator dials every node |
+| A new system leader | only nodes without a relay search for it, or ask their `--join` addresses |
+| Status and listings | the system leader, and the leaders on at most 32 nodes |
+| A Go client's retries | its [gateways](../docs/gateways.md), its four oldest connections and the shard's replicas |
+| `--join` | **each node calls its join addresses when it starts.** Before init, each address then paces them to 50 calls a second. For thousands of nodes, list the founders in `--endpoints` of `cluster init` instead, or vary the addresses |
+
+[Performance](../docs/performance.md) has the runs on real machines. `go test ./internal/cluster/directory -run Scale -v -max-nodes 1000` runs the directory and placement over modelled shards, and prints the system leader's CPU, traffic and peers.

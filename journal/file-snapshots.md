@@ -156,3 +156,12 @@ A voter that returns races its replacement, and cancels it on becoming current. 
 - `sstable.CopySpan` copies the whole of a table that has value blocks or range tombstones. Range deletes would make that common.
 - A long series of transfers keeps its first baseline. If the load rises meanwhile, it runs at the floor.
 
+
+## The steps of a move
+
+1. The leader adds a learner, and names its *source*: for relief, a voter that is not overloaded, or else the one that leaves; otherwise itself, or a follower whose CPU is at least 20 points less busy, but never the replica that leaves, unless that is the only voter. The source sends the snapshot whoever leads meanwhile. If it fails, and below cluster version 2, the leader sends one; a leader that leaves, and is not the source, hands over to another voter instead, once it has sent the other learners theirs.
+2. The source sends the blocks of its tables that lie in the shard's range, and its unflushed rows. Both ends verify every block, and the source writes nothing to its disk. It sends only the live rows instead, which takes more CPU, if most of the store is garbage or either disk is short of space. Idle nodes copy at full speed; busy ones at the rate that adds half to their requests' waits, but are not paced below 64 MiB/s. All of a node's snapshots together take at most one core, the oldest first. On saturated cores they take turns with requests.
+3. The learner rereads the files, and refuses the snapshot if one is missing or differs from what it received. It replays the rest from the leader's log cache, and replaces the old voter by joint consensus.
+4. The old replica is deleted after 5 s, and only once the shard has committed a later entry. Until then, a voter that has not synced the move's commit may need it to recover or to be elected.
+
+Relief may seed up to three learners of a shard side by side. They replace their voters one at a time.

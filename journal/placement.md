@@ -70,3 +70,17 @@ The loss of a zone was not run again. [repair.md](repair.md) has the later pacin
 
 - A shard moves one replica at a time, so the third node of a split waits for a second round of moves. By then neither child needs it for a quorum.
 - Relief assumes equal nodes.
+
+## The resulting limits
+
+A new system leader continues each timeout from the last message that any other node has had from the silent one, and decides nothing in its first 4 s. Until then, a node that has not reported to it shows as unknown (`liveness_unknown`). When one of several nodes that fell silent together returns, the others get 10 s more, so a healing partition starts no repair. Raise `--dead-node-timeout` on the system shard's nodes above your reboot time if shards are large; a node that returns stops any repair that has not started.
+
+- Shards share few sets of voters, which saves packets: two for each node of a new cluster. Repair, drain and balance prefer nodes that already share shards, but move nothing for that alone. Zones of equal size work best.
+- The cluster starts at most 32 commands a second, and one more for every four nodes that have headroom.
+- A shard does not return to a node within 30 s, unless for repair.
+- A node sends two snapshots at once and receives two (eight of shards under 64 MiB), each at up to `--snapshot-rate`. All nodes of one `--machine` together send and receive twice as many, and for relief one node may send all of those, but only one for each saturated core or link, or two from one core that is far short of its demand. The moves of a shard that has had no leader for 5 s do not count. A target keeps its disk reserve.
+- Moves yield to requests. Each node reports how long its pings queue (`queueing_delay_seconds` in `cluster status --output json`). Above a mean of 2 ms, a machine runs proportionally fewer moves: half as many at 4 ms, and a quarter from 8 ms on. Relief is exempt. A repair on saturated machines therefore leaves shards with two replicas for longer.
+- If too few zones are left, replicas share one, and are separated again later. No replica moves to the machine of another; a repair waits for a third machine.
+- A move whose target falls silent, drains or fills up is cancelled. After a failed move, its target gets no replica for 15 s, doubling up to 10 minutes, or until it restarts. After a failed transfer, the same holds for leaderships from balance, which also skips a follower that lags.
+- A node that starts asks another to dial its `--advertise` address. An empty node gets no replica before the answer. While the dial fails, it gets none, and `cluster status` says why.
+- Relief allows for the nodes' numbers of cores. Otherwise, relief and balance assume that all nodes are equal. Neither transfers the system shard's leader.

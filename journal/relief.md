@@ -304,3 +304,28 @@ Splitting 25 GB into 16 children at 60,000 writes/s took 0.28, 0.28 and 0.27 s, 
 - While a voter is down, its shard's other replicas do not move for load. Repair comes first, after 30 s.
 - Move the system shard off saturated nodes before anything else.
 - A long scan can saturate a small node, and so start moves that nothing needs afterwards.
+
+## The resulting rules
+
+Any one of these signs names the resource:
+
+| Resource | Sign |
+|---|---|
+| CPU | tasks wait 8 ms for a core (p99), the cores are 75% busy, and the node itself uses 35% of them |
+| | a shard serves 5% less than arrives for it, at gateways too, for half a second, and the node itself uses 75% of its cores |
+| | a shard's queue never empties while the cores are 90% busy, or its queue of reads while the disk is fast |
+| Disk | `disk_utilization` is 90% |
+| | flushes or compactions are behind, although the cores are less than 90% busy |
+| | a shard's queue never empties, and the disk takes over 4 ms |
+| Network | a shard's queue of writes never empties for any other reason, or the node's [own entries fill its links](../docs/cluster.md#slow-and-stalled-leaders), for 3 s or under two leaders |
+| Ordered step | requests wait 4 ms for that task |
+
+Demand that stays unmet for 1.5 s counts like a queue that never empties. A node that lacks cores also sees a slow disk, so the wait for a core is deducted from that for the disk.
+
+**Relief** is what automation does about it. It takes the load at which a node saturated as that node's capacity, but for a core at least 60% of what any has recently served, and then:
+
+1. **Splits** each shard that alone needs 60% of that capacity, or 25% if it is over 1 GiB. It aims at children that each need a quarter of the capacity and hold about 512 MiB. Their number is limited to three, plus two for each spare node, and rounded up to a multiple of three. [The keys](../docs/split.md#1-begin) follow the load.
+2. **Transfers leaders** to less busy followers, without waiting for the split.
+3. **Moves replicas**, several at once, those with the most load for each byte first. Leaders' replicas go first, and take the leadership with them; followers wait for them if that will suffice. A new child moves at once, on its share of the parent's load, or after 3 s if the split alone ends a shortage of CPU, so that the backlog drains first. Snapshots are not paced if demand exceeds what the cores serve by a quarter. A hot shard whose leader lacks cores replaces a silent voter at once. Placement also counts a node as silent once the leaders of its busy shards, on two nodes or more, have all lost their connections to it.
+
+It stops when the node is down to 40% of its capacity (55% for a disk), or within 15% of the cluster's mean. An action must leave its target below 90% of its source, so no load is passed back and forth. A replica moves to a node without headroom only if that has at most half of the source's load. Balance waits for these moves, and for 10 minutes gives a relieved node no busy shard.

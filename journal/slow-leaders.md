@@ -106,3 +106,34 @@ One run of 95b2111, as above, with the four faults 20 s apart in one cluster, an
 **Slow disks hid other causes.** The real-process test of a throttled leader once got no verdict on a saturated machine, and kept no logs. Busy loops on the same cores did not reproduce that in 64 runs; the earlier code missed 1 of 40. Adding 90 ms to every node's syncs did, in 6 of 6, because a common term dilutes a ratio. The comparison is now also made without sync times, which found the leader in 6 of 6. Whether that was the test's cause is unknown.
 
 A leader pinned to one core was not found slow in one run of the first version: its p99 rose to 260 ms, and a split then relieved it.
+
+## The resulting rules
+
+Nodes that share a shard tell each other their round trips, packet loss (Linux only), log sync time and wait for a core. From these, each node estimates the commit latency that each voter would give as the leader. Loss is measured over about a second, or over about ten on a link that carries under 140 segments a second and keeps losing 2.5% of them.
+
+| A node | When |
+|---|---|
+| becomes *slow* | for at least half of its sets of fellow voters, another would be three times and 20 ms faster for 0.8 s, and its peers have measured each other again meanwhile. In case every node is slow, three times and 40 ms also counts without the log syncs, or by packet loss alone |
+| is healthy again | no other has been twice and 10 ms faster for 10 s. That period doubles with each relapse, up to 5 minutes |
+
+A node does not count as slow if a transfer would not help:
+
+- All voters are equally slow, or equally far apart.
+- No faster majority exists. Another slow node counts as 100 ms slower than it measures.
+- Its own entries fill its links. To find out, it holds them back for about a second, and sees whether its round trips shorten.
+- It waits for cores that its own load uses, and no voter has twice as many.
+
+Under heavy packet loss a leader cannot hand over, so its peers judge it (Linux only). A node calls a peer *lossy* 0.3 s after 12% of its latest segments to it were lost, unless that rate has fallen below 4%, and only if half of its links to fellow voters lose nothing. It treats a lossy peer as slow, campaigns against it at once, and ignores its pre-votes for 2 s. An election still needs a majority.
+
+Peers also judge a leader whose bandwidth is far below its traffic. Each message between replicas echoes the receiver's clock, which gives its delay, and the silence after a late message adds to that. A *congested* peer is treated like a lossy one, and becomes slow when a majority tells it so.
+
+| Rule | Value |
+|---|---|
+| A peer is congested | Its messages have been over 0.1 s late for 0.3 s, and reach a majority 0.35 s late on average, and each of its members at least half as late |
+| On a link that delivers 512 KiB/s of entries, or if the judges are slow themselves | 0.75 s instead of 0.35 s |
+| On a slow network | Each delay counts less four round trips between the judges |
+| After a verdict | No other peer is congested until none has been late for 5 s, because an overload follows the leadership |
+
+A slow node, like one with a full disk or a [failing store](../docs/recovery.md#disk-problems), gets no leadership from a transfer or from placement. A slow one is also never the first leader of a child, and it sends its backlog back to the Go clients instead of forwarding it. It can still win an election, and then hands over. If it still leads after 0.5 s, its followers hold an ordinary election, which needs a majority. `cluster status` gives the reason.
+
+A new leader that is still applying earlier entries after a second hands over to a voter that has applied them.
