@@ -109,7 +109,7 @@ so its latency there varies widely: on another machine its p99 was 51 ms.
 
 ## Against etcd
 
-etcd 3.7.4, [tuned](../docs/benchmark.md#comparison-with-etcd), on the same cores and in the same run, with the `single-key` mix.
+etcd 3.7.4, [tuned](../bench/README.md#comparison-with-etcd), on the same cores and in the same run, with the `single-key` mix.
 splitkv splits in every trial. The trials are short, the data is small, and the limit of 25 ms is on each trial's overall
 p99, so these rates are not surge capacities.
 
