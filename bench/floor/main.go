@@ -8,7 +8,7 @@
 //	floor relay --leader a:7500              # on any others
 //	floor load --endpoints d:7500,e:7500     # the servers at which clients enter
 //
-// docs/benchmark.md says how to compare the results.
+// bench/README.md says how to compare the results.
 package main
 
 import (
