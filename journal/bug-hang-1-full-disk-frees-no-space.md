@@ -41,3 +41,22 @@ A first version preferred a bound near the middle to one that no table crosses, 
 No order or size of compactions can fix the test's case. A table is immutable, and may be linked by a sibling or a backup, so its space returns only once all its live rows are durable elsewhere. If each table with garbage has more live rows than the disk has usable space (8 MiB against 2 MiB in the test), there is no first step. Punching holes would damage the other links, and frees no block that holds a live row. A ballast file is one more reserve, which the program that took the first can take when it is released. Deleting a current replica's store for a snapshot gives up a copy of acknowledged writes for space. This argument does not cover the gap between one table and one range, which needs a safe excise.
 
 Pebble picks score-based compactions before manual ones. One range of depth 8 that did not fit still did not block reclaiming, in 3 runs, apparently because the next pick is cached while the failing one runs. Two such ranges were not tried.
+
+## The resulting rules
+
+| Free space below | The node |
+|---|---|
+| 1 GiB | defers nothing. It runs one compaction at a time, compresses its output, and reclaims garbage from 1/32 of a store or 16 MiB |
+| 512 MiB | hands over its leaderships, and refuses all writes but transactions that only delete. Sweeps of its shards run 16 times as often and as fast, whichever node leads them, and without a pause where a shard refuses writes |
+| 128 MiB | as a follower, refuses entries that add rows, unless they replace others or cannot commit without it. A leader that needs it for a majority accepts only deletions |
+| 64 MiB | refuses deletions too |
+| 32 MiB | writes no table over 1 MiB, and retries that flush or compaction later |
+| 16 MiB | stops sweeps, and takes no entry or snapshot |
+
+A follower that has refused entries takes a snapshot once the shard's live rows are an eighth smaller than its store. If a lagging or corrupt voter's snapshot fits only in the place of its store, the node deletes that store first, once the other voters have committed an entry without it. Tables that a sibling links count as freed only if it also waits for a snapshot. Those of a backup's capture, or of a parent that only waits for its peers, do not count. The snapshot or `copy` cut of a store with compressed tables is compressed too. A new replica needs its size plus 512 MiB. `node status` shows how much space a refused snapshot needs.
+
+After a split, the parent holds the space until no child is [pending](../docs/split.md#after-the-cutover). A pending child that has stopped is therefore deleted in the same way whenever its snapshot does not fit, and the parent follows the last child. One that has no space for its first flush stops after 10 s, if its shard has a healthy majority without it, and either a sibling was deleted or an eighth of the parent's space is in files that no child uses.
+
+A compaction needs space for the live rows of its inputs. Every flush therefore divides its files into key ranges that can be compacted separately. A range holds at most about an eighth of the store's compacted rows, but that limit stays between 16 and 256 MiB, and a file of up to 32 MiB can extend each end. If a range's live rows do not fit, its compaction is retried at least every 32 s, and the range keeps its garbage until more rows are deleted or space is added ([HANG-1](../README.md#known-issues)). Each attempt to reclaim garbage starts at a random sample of it, so other ranges can free that space.
+
+A node that starts with less than 128 MiB free deletes partial snapshots and the staging files of splits before it opens its stores.

@@ -291,3 +291,21 @@ Commit 33365c8, with the same command and no tracing, on one 32-vCPU virtual mac
 **Latency is far worse than at 054f21b, which ran on another host.** In runs 2 and 3 most slow seconds follow the time at which
 compaction began in the traced runs, and the nodes took 63 to 69 GB of a disk with about 79 free. Those minutes were not traced, and
 no run put both commits on one host. So a regression from the larger tables, the new price of compaction or the yielding is not excluded.
+
+## The resulting stages
+
+Until they are compacted, flushes cost space, and each adds a little to every read. The number that overlap is a store's *depth*.
+
+Flushes accumulate until they cost too much in reads or in space. Compaction then grows by stages, and only the last stage slows writes. A store is at the highest stage that any of the three measures has reached.
+
+| Stage | The store's depth | Its flushes, as a share of the room up to 3 times its live rows | The node's flushes, over its free space | The node |
+|---|---|---|---|---|
+| Deferred | | | | compacts only a store that is scanned a lot, or has not flushed for 5 minutes |
+| Paced | 24 | half | a third | compacts a little after each flush, and more as the next stage nears |
+| Due | 48 | all | two thirds | compacts without a pause, on one core in eight |
+| Urgent | 60 | | five sixths | adds compactions, up to four or half of its cores |
+| Behind | 72 | | 1, with less than 1 GiB free | slows the shard's writes to the pace of compaction |
+
+The second measure leaves out what a surge [may keep](../docs/storage.md#how-much-space-a-node-needs). The depth averages that of the deepest key range and the mean of all, so it falls while a long compaction runs, and writes need not wait for its end.
+
+A memory table is flushed at a fifth of the node's [share for memory tables](../docs/overload.md#memory), or once the log has grown by a third of that share since its oldest row. Large flushes use a quarter of the cores, and half once memory tables exceed half of that share. Writes slow down from 1.5 unflushed tables, or from 70% of the share.

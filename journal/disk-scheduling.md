@@ -181,3 +181,18 @@ reads capped at 60 MiB/s. The worst second was 95 ms with its own rule and 92 ms
 - The signal includes the time until the log's goroutine runs again, so saturated cores can start pacing on an uncapped disk.
 - A disk whose one cap covers reads and writes is seen as two.
 - Nodes that share a disk estimate it separately.
+
+## The resulting rules
+
+Requests wait for the log, and for reads that miss the page cache, so those go first. Flushes, replicas that move and reads for a lagging follower come next, and then compactions. Each has one piece of at most 512 KiB at the disk at a time, and for up to 2 s none while requests find the disk slow.
+
+That is not enough on a disk with a cap of bytes or operations, where a flush spends each period's budget at once. When requests stall beside background I/O, a node measures the bandwidth, and paces that I/O just below it. It does so separately for reads and writes, probes upwards, and stops after an hour in which nothing had to wait. A surge's first flush is small, so that a node learns its bandwidth early. `--disk-throttle` sets the write bandwidth instead.
+
+| Condition | The node |
+|---|---|
+| The disk becomes slower | postpones flushes and compactions, until they are about to slow writes. Half a second without pacing measures the bandwidth again |
+| It recovers | triples its rate within about 3 s |
+| Another program stalls the log | stops pacing, as that does not help. Flushes that are behind then queue up to 100 ms of writes, to get their share |
+| Pacing has lasted 5 s, and delayed a write within a minute | compresses new tables, if their values shrink |
+| `disk_utilization` is 70% or more | compresses log entries |
+| The log alone has a backlog, and pacing has lasted 5 s | limits its leaders together, until the log takes 90% of the bandwidth, or less while it has a queue. The limit is at least 1 MiB/s or a tenth of the bandwidth, whichever is less, and ends after 2 s without use. Leaders get equal bytes, and quiet shards go first. The backlog ends within a few seconds |

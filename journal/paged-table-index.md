@@ -69,3 +69,11 @@ No request failed, against 228,000 and 459,000 before. p99 was 81 ms for the sal
 - A compressed index block of an earlier release is one page of up to 256 KiB, until a compaction rewrites it.
 - The part that is always in memory, about 1/5,000 of the files by calculation, may exceed the limit.
 - The largest store measured had 4.7 GiB. Nobody has measured hundreds of GB, or a disk that is short of IOPS, where 2.4 reads for a write instead of 1.1 would show.
+
+## The resulting reads
+
+A get or a conditional write finds its row through each file's filter and block index. Together they take 0.9% of the files with values of 256 bytes, and 2.4% with 64. A node caches their most used pages in `--table-index-size`, and reads the others from the files: 512 bytes for a filter and 4 KiB for an index, beside the row's block of 4 KiB. [Performance](../docs/performance.md#full-nodes) has the cost.
+
+After a start, a node reads and verifies the filters and indexes of its replicas of 256 MiB or more in the background. A lookup in a file that it has not reached does that itself, and reads up to 1 MB.
+
+While more than about 100 pages a second are missing, `node status` says that the table index is short of memory, and `table_index_memory_short` is 1. The hit rate follows from `cache_hits_total` and `cache_misses_total` with `cache="table_index"`.

@@ -40,3 +40,7 @@ The `seat-maps` mix at 30,000 writes/s took 85.2 us of CPU for a write, against 
 - A store with many GB of deferred compactions needs more scans, and then more than a minute.
 - Deletions that reach the last level, by overlapping no table or under an old snapshot, stay if they are under a tenth of their table.
 - A sweep that runs during a split, or a restart of all replicas, is not continued.
+
+## The resulting rule
+
+Expired and deleted rows that are a third or more of what scans meet go first, also during a surge, once those scans have cost about as much as a compaction of their range. One scan of a million such rows pays for 2 GB of compaction. It then takes about 30 s, plus the time for the store's [deferred compactions](compaction.md#the-resulting-stages), which run first.
