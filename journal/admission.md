@@ -185,3 +185,61 @@ In a cgroup the page cache gets what the process leaves. At 60,000/s in 2 GiB, w
 ### Retry tables
 
 The retry table is a list of generations that are dropped whole, so nothing on the Raft queue passes over all clients. At 20,000 new client IDs a second, through a split into 64, another client's p99 was 17 ms (shared).
+
+## The resulting rules
+
+| Situation | The request | `transient` |
+|---|---|---|
+| A stall, a failover or a short surge | waits | |
+| It has waited 5 s for credit or 3 s in another queue, half of its timeout in a gateway, or three quarters in a leader; behind a backlog, half in all, if that leaves under 200 ms | is refused | yes |
+| It is a write that would commit too late, or memory is full | is refused | yes |
+| A backlog has reached a quarter of its timeout, and has not drained for that timeout: an *overload* | is refused, unless it gets credit within 200 ms and an eighth of its timeout; so is a write that took a fifth of its timeout to arrive | no |
+
+| Caller | What to expect |
+|---|---|
+| The Go client | It retries a transient refusal with backoff, and in an overload up to 10% of its recent requests. It keeps in flight about what the shard answers in a second; the others wait in the client, by the same rule |
+| A gRPC stream | Wait `retry_delay_ms` before a retry. A stream that retries sooner gets its refusals up to 2 s late |
+| Unary gRPC | Spread the channels over all nodes, and bound the calls in flight. A call costs a node about five times as much as a batched request, and a refused one about as much as that request |
+
+A shard's requests form four classes, which wait and are refused separately: writes below 16 KiB, larger writes, gets of up to 128 keys, and scans or larger batches. So a bulk load delays no seat hold, and a flood of scans no get. A `SetTTL`, a transaction's get or a conflict that logs a large stored value counts as a large write.
+
+Small and large writes get equal bytes of the shard's log. Scans get at most half of the cores, and a node's shards get equal time for their reads. A scan's page ends at the next partition after 20,000 deleted or expired rows, and inside one after 200,000.
+
+A leader leaves writes in its queue while the disks or links cannot take them.
+
+| Evidence | Limit | Holds for |
+|---|---|---|
+| Its flushes or compactions are behind | falls with that storage pressure, to nothing at 1 | the shard |
+| A follower that the majority needs is behind with those, or with applying | down to half of what that follower applies | the shard |
+| Commits take over 0.4 s, and six times the fastest | what commits in half of that time may be uncommitted | the node's leaders that have the same voters |
+| The node's log takes [the whole disk](../docs/storage.md#disk-bandwidth) | 90% of the bandwidth | all of the node's leaders |
+
+Leaders that share a limit get equal bytes, so a split multiplies none. One slow follower of two slows no write, except [before a cutover](../docs/split.md#5-cut-over). Its log grows until the load falls, its disk fills or its replica moves.
+
+In a pool, one connection, shard or peer may hold three times what is free, so others still find room, and 8 KiB are always granted. Connections that hold little may exceed `responses` by a quarter, so slow readers block no other client's scans. Beside dozens of them, a node of 512 MiB can still refuse a response of about 1 MB. One stream also holds at most 16,384 requests or 32 MiB.
+
+The collector keeps the process within 80% of the budget, and uses up to a fifth of that, and at most 1 GiB, for garbage. `GOGC` replaces its pacing, and a lower `GOMEMLIMIT` its limit. Near that limit, `queues` and `unapplied_entries` shrink, and requests for large records wait for a collection.
+
+Share one Go client in a process. A shard keeps results for at most 262,144 client IDs, within its part of the pool `retries`.
+
+| Use of either limit | The shard refuses |
+|---|---|
+| Half | writes from new IDs, and from clients that do not raise their watermark, the longest deadlines first |
+| Three quarters | also those clients' first attempts that conflict, unless they have an idempotency key |
+| The pool is exceeded by a quarter, or one client has 65,536 results above its watermark | clients with over 4 KiB of such results |
+| The pool is exceeded by half | any write that can add more than it acknowledges |
+
+An ID is not new if another with the same `client_high` has raised its watermark on the shard or its parent. The children of a split share inherited results in memory; on disk, each has a copy until they expire.
+
+A node accepts one connection for each 128 KiB of its budget, and at most 11/16 of its limit on open files, less 64, less 10 for each replica, but not less than 1/16 of that limit.
+
+| The node closes a client's connection | When |
+|---|---|
+| The least recently used, first those that never sent a request | it is at that limit |
+| One that does not finish a request, or does not read its responses | after 30 s, or after 1 s while such connections hold over a quarter of that pool |
+
+It logs `closed a connection` with the reason. On gRPC, each 64 KiB received count as a finished request, and each 64 KiB that the socket accepts as a response read.
+
+The HTTP port holds one connection for each 4 MiB of the budget, at most 16 more than 1/32 of the limit on open files, and at most 1,024. A further one closes the least recently used. Both ports follow a limit on open files that changes while the node runs, and an open of a file waits up to 30 s for a descriptor.
+
+When the pool `requests` is full, loads of over about 14,000 records are refused. When `responses` is full, so is a unary read that holds a partial result, and a write on a stream, or a forwarded one, that conflicts with a large record.

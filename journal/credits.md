@@ -112,3 +112,9 @@ A closed loop applied 58,000/s, and 78,000/s beside only two other shards. No ot
 - With long timeouts, an overload takes about 15 s to be recognized, and until then clients retry everything.
 - Unary calls with a deadline above 10 s, or none, are never refused early, because gRPC would keep their contexts.
 - LOAD-37 is unchanged. LOAD-13 showed neither on this build (pauses of 0.3 to 0.5 s in four runs) nor on 7502f6a (two runs). LOAD-11 needs separate machines.
+
+## The resulting rules
+
+A node sends a leader only what the leader's node has granted it, even if that is the same node. The grants of one node add up to its measured rate times four commit times, plus about 1,000 requests, however many shards and gateways it has. A shard without credit delays no other. Administrative commands need none, and placement sees the demand that the gateways hold back.
+
+A leader that answers slowly gets fewer and larger forwards, up to 8 ms apart. While every core is busy, a node serves Raft first, and reads its clients' connections only when it has nothing else to do.
