@@ -70,3 +70,7 @@ These fail with pins turned off, or without the rule that they name: `TestScanOf
 With the cursor still in `next_start`, one run of 100 s on three nodes of 512 MiB read three constantly written partitions (35,000 records, 9 MB and 80 MB) through
 10 splits, 9 transfers and 9 kills of the leader. None of 2,124 successful reads was torn. Go's `Scan` lost its snapshot only
 on the 80 MB partition, in 6 of 90 reads. Callers of single pages lost theirs 75 times. No node that ran at the end had exceeded 275 MiB.
+
+## The resulting mechanism
+
+If the response to a get, or to a scan with `pin_snapshot`, ends inside a partition, the node pins the store's snapshot for the [next request](../docs/api.md#large-partitions). A pinned snapshot's log time cannot advance, so on a shard with TTLs the read first waits for a new entry. A scan's cursor also holds a digest of the keys and versions returned so far. A leader without the snapshot reads those rows again, and continues in its own snapshot if the digest matches.

@@ -76,3 +76,23 @@ their timeouts on a paused one, so 75 of 216 cases "failed" for reasons that the
 
 In one run on real processes, with the leader's file system shrunk to 400 MiB free as it proposed the cutover, no request
 failed, and writes paused for 51 ms. A stalled disk was tested only in the simulation.
+
+## The resulting rules
+
+Liveness is tracked between nodes, not for each shard or connection. Only a round trip proves life, and any message can carry one, so only idle pairs of nodes exchange pings, one a second.
+
+A leader whose followers keep up sends them only entries and the rounds of reads, which also carry the commit index. 200 ms after the last, one heartbeat tells them to rely on the liveness of its node. Followers that lag, or have not applied a control entry, get heartbeats every 100 ms.
+
+| Event | Result |
+|---|---|
+| The control connection to a node breaks, or it completes no round trip for 2.5 s | it is suspected, and its followers campaign |
+| A shard had a request in the last second, and its leader's node is silent for 0.25 s | one ping for all such shards. At 0.6 s, the followers campaign |
+| A follower forwards a request, and hears nothing from its leader | it campaigns after 0.6 s |
+| A leader's task queue is stuck | its node wakes the followers, which campaign after 0.6 s |
+| A leader hears no majority for 0.8 s | it steps down, and tells its followers |
+| A leader is [slow or stalled](../docs/cluster.md#slow-and-stalled-leaders), or its disk is full | it hands over |
+| A peer's kernel acknowledges nothing for 2 s (Linux only), or its process for 10 s | the connection is replaced, so that TCP's backoff does not outlast a partition |
+
+Slowness must not cause more packets. Once round trips to a node, or to most nodes, queue for over 50 ms, the timeouts of suspicion and elections grow by four times the excess, by at most 3.8 s. A node makes at most 20 extra pings of suspects, 30 redials and 50 repeated campaigns a second. A first dial may take 15 s, and messages wait for it.
+
+An isolated append of 128 KiB or more travels in acknowledged fragments, between which heartbeats and other shards' entries pass. A stream of them, and those of a splitting shard, are sent whole, so a leader whose link cannot carry them is replaced ([LOAD-25](../README.md#known-issues)).

@@ -51,3 +51,7 @@ That is 2.6 times, and writes pay for it, because their followers are busy too. 
 2. A gateway that has a replica uses only that one, and then the leader. Plain gRPC callers that all dial the leader's node gain nothing.
 3. Reads on followers are missing from the shard's load, so placement and the choice of split keys see only the leader's share.
 4. The timeout of a round should follow the round trip.
+
+## The resulting rule
+
+Once concurrent gets or scans take about an eighth of a core, a replica says so in its responses. For the next 5 s, clients and gateways send that class of reads to the voter with the fewest unanswered requests, and a gateway with a follower uses that. The follower gets a confirmed index and time from the leader for each round, so its reads are linearizable too. It leaves locks, due expiries and pinned snapshots to the leader, and all reads once it lags by 200 ms.

@@ -167,3 +167,17 @@ on a disturbed host, so they prove nothing. It was never on main.
 - We built the prefetching that `write-path.md` had already found useless, on the theory that something else had been the
   limit then. The misses were in the retry table and the overlay, not in the requests.
 - We expected allocation to be most of decoding. It was about a third.
+
+## The resulting parts of a node
+
+| Part | Design | Reason |
+|---|---|---|
+| Raft log | one segmented log for all replicas | one fsync serves every shard, and one record can change several shards atomically |
+| Store | hash-indexed memory tables over a [Pebble](https://github.com/cockroachdb/pebble) database, which only ingests finished files | the files are always the state at one log index, so a cut and a deletion are file operations |
+| Disk | the log goes first, then flushes and snapshots, then compactions, [paced](../docs/storage.md#disk-bandwidth) below the measured bandwidth | a capped disk serves writes in arrival order, so a flush would stall every commit |
+| Catalog | the state of each replica, kept in the Raft log | no vote or entry can become durable before the replica that made it. A directory that no record claims is deleted at start |
+| Transport | checksummed frames over TCP, with one connection, for both directions, for each lane in use: control, request, bulk and ping. Pings use theirs only behind unacknowledged entries, from 256 KiB/s on | a snapshot or a flood of requests does not queue ahead of a heartbeat, nor an entry ahead of a clock reading |
+| The Go client's connections | epoll loops on at most three quarters of the cores, which merge all connections' requests into batches. A busy node reads them in [rounds](../docs/architecture.md#rounds) | thousands of clients neither queue ahead of Raft in the Go scheduler nor lengthen garbage collections, and many requests share each wake-up and socket write |
+| Cores | new requests and background work [yield](../docs/overload.md#fairness) while every core is busy | a saturated Go process otherwise polls the network only every 10 to 20 ms |
+| The Go client | one mutex, for decisions only; each connection encodes and writes by itself, and its receiver never waits for that mutex | one client keeps up with thousands of nodes |
+| Port | one, for gRPC, the Go client's frames and peers | one address and one certificate to configure |

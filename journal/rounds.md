@@ -241,3 +241,11 @@ A cutover's pause was 2 to 11 ms longer than 7502f6a's in three pairs, which is 
 `spec/hold.pml` lets a follower refuse an entry whose time is stale by its own clock. **Counterexample:** a resumed leader logs a stale entry, both followers refuse it, and the leader wins the next term with its longer log and commits it. The hold then expires early.
 
 The model holds if the leader logs the entry only after a follower has, and answers after its own sync. That trades the second round trip for a second serial sync. It was not built: it covers three voters only, an append that the network delays needs today's pings as a fallback, and it leaves out pipelined entries.
+
+## The resulting rules
+
+An idle node serves a request at once. A busy one reads its Go clients every 2, 4, 8 or 16 ms: less often with more busy shards for each core. Below 2,750 requests/s, it takes the shortest interval that gathers six. That adds half the interval to the median latency. Rounds start at multiples of the interval on the wall clock, so nodes work at the same time; a wrong clock costs only CPU. A node is not paced while most of its callers wait for one response before their next request.
+
+A leader whose requests mostly come through gateways takes them twice a round, or once it has 128. No other step waits for a round. Frames, log syncs and time confirmations wait only for the shards that are still at work, at most 1 ms, so all shards share them.
+
+A node lowers `GOMAXPROCS` to what its load needs, so that a round's tasks wake no other threads. It takes all its cores again within about 40 ms of saturating those, and for each garbage collection. Setting the variable `GOMAXPROCS` turns this off.
