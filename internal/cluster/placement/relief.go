@@ -316,7 +316,7 @@ func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 func (r *reliefRound) conflictsWithLeaving(s *shard, from, to *node) bool {
 	return slices.ContainsFunc(s.running, func(other Action) bool {
 		leaving := r.findNode(other.From)
-		return leaving == to || scoreConflict(to.Node.Node, leaving.Node.Node) > scoreConflict(from.Node.Node, leaving.Node.Node)
+		return leaving != nil && (leaving == to || scoreConflict(to.Node.Node, leaving.Node.Node) > scoreConflict(from.Node.Node, leaving.Node.Node))
 	})
 }
 

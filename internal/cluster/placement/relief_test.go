@@ -536,3 +536,23 @@ func TestDisconnectedVoterIsReplacedBeforeItsReportsAreMissed(t *testing.T) {
 		require.Equal(t, test.expectsReplacement, actions[0].From == 3, name)
 	}
 }
+
+// A cancellation, a split and a merge are running actions that no node leaves.
+func TestReliefPlansBesideActionThatNoNodeLeaves(t *testing.T) {
+	m := newModel(18)
+	m.snapshotBytesPerSecond = 64 << 20
+	m.addShard(170_000, 1, 2, 3)
+	for range 20 * time.Second / roundInterval {
+		for _, kind := range []Kind{CancelMove, SplitShard, MergeShards} {
+			view := m.observe()
+			m.controller.observeCluster(m.now, view)
+			for index := range view.Shards {
+				view.Shards[index].inFlight = []Action{{Kind: kind, Shard: view.Shards[index].ShardID()}}
+			}
+			for _, action := range decide(view, 100) {
+				require.NotEqual(t, MoveReplica, action.Kind, action)
+			}
+		}
+		m.run(t, roundInterval)
+	}
+}
