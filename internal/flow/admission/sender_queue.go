@@ -20,6 +20,9 @@ const (
 // overload, a request waits for up to half of its timeout, which leaves the other half to its
 // leader. A SenderQueue is not safe for concurrent use.
 type SenderQueue[T Item] struct {
+	// MaxWait bounds the wait of a request with any timeout.
+	MaxWait time.Duration
+
 	items   []T
 	account *budget.Account
 	backlog Backlog
@@ -36,7 +39,7 @@ type Refusal[T Item] struct {
 
 // NewSenderQueue returns an empty SenderQueue whose memory comes from pool.
 func NewSenderQueue[T Item](pool *budget.Pool) *SenderQueue[T] {
-	return &SenderQueue[T]{account: pool.NewAccount()}
+	return &SenderQueue[T]{MaxWait: maxCreditWait, account: pool.NewAccount()}
 }
 
 // Len returns the number of requests.
@@ -121,7 +124,7 @@ func (q *SenderQueue[T]) RemoveAll() (items []T) {
 func (q *SenderQueue[T]) releaseMemory(item T) { q.account.Add(-item.GetSize() - RequestOverheadBytes) }
 
 func (q *SenderQueue[T]) checkWait(deadline Deadline, now time.Duration) *pb.Failure {
-	maxWait := min(cmp.Or(deadline.Timeout/2, MaxWait), maxCreditWait)
+	maxWait := min(cmp.Or(deadline.Timeout/2, MaxWait), q.MaxWait)
 	return q.backlog.CheckWait(now-deadline.Arrival, maxWait, cmp.Or(deadline.Timeout, unstatedTimeout), now)
 }
 

@@ -86,6 +86,7 @@ func (t *windowTable) countWithheld(queued *transaction, stepCount int) {
 func (t *windowTable) enqueueTransaction(w *window, added *transaction) {
 	if w.queue == nil {
 		w.queue, t.queued = admission.NewSenderQueue[*transaction](t.sender.Queues), append(t.queued, w)
+		w.queue.MaxWait = admission.MaxWait // A transaction's wait here counts against its deadline.
 	}
 	refuseTransactions(w.queue.Push([]*transaction{added}, t.sender.Runtime.Elapsed()))
 }
