@@ -37,3 +37,9 @@ The question: do the processor limit and the leaders' batches of forwards lower 
 ## The third run
 
 The questions: were the second run's failures a regression, and does the loss of a zone still fail requests now that relief makes fewer moves? The set-up is the same.
+
+At 60005df9, **the system shard's leader panicked** 0.4 s after the zone's loss. Relief looked for the node that a running action leaves, and a cancellation has none. Its shards had then lost two voters, so the drivers' final scans failed, and the run has no figures. Placement's model had never cancelled a move during an overload; `TestReliefPlansBesideActionThatNoNodeLeaves` now does.
+
+## The fourth run
+
+The same questions, with that panic fixed.
