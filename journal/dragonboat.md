@@ -55,3 +55,15 @@ In the trials above, our shard could split by itself. With automation frozen and
 | | 2,400,000 | 2,160,000 | 2.0 / 31 | 3.1 |
 
 A tenth of the offered holds conflict by design. Neither store met 25 ms, but Dragonboat had no backlog, and we had one at half of its rate.
+
+A second host, an hour of commits later, gave worse figures for us, and the same for Dragonboat:
+
+| Data; seconds | Store | Offered/s | Applied/s | p50 / p99, ms | CPU, us a hold |
+|---|---|---|---|---|---|
+| tmpfs; 5 | splitkv | 1,100,000 | 776,000, and 1.2 million failed | 883 / none | 9.6 |
+| | | 1,300,000 | 556,000, and 3.4 million failed | none | 13.7 |
+| | Dragonboat v4 | 2,000,000 | 1,800,000 | 2.1 / 36 | 3.6 |
+| disk; 60 | splitkv | 660,000 | 594,000 | 14 / 80 | 10.0 |
+| | Dragonboat v4 | 900,000 | 810,000 | 5.3 / 46 | 4.1 |
+
+A hold counts as failed here if it is unanswered 1 s after the schedule's end. Past the ordered step's limit our goodput falls, because the backlog costs the client and the gateway CPU too.

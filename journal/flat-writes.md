@@ -67,7 +67,7 @@ and 690,000 writes/s with cores to spare, and at 1,080,000 single-key holds. The
 No line has over 3% of it. Doubling the rate therefore needs a second thread: admission and the gate on a queue of their own, or the entry's encoding behind the evaluation. Each gains about
 a quarter, and splits the state that a cutover must stop at one index. Neither was built.
 
-**The driver, after a split.** Offered 1,040,000/s on the quiet machine, two children applied about 910,000/s, with the driver's 8 cores saturated. It takes 7.5 us a request at 700,000/s:
+**The driver, after a split.** Offered 1,040,000/s on the quiet machine, two children applied about 910,000/s, with the driver's 8 cores saturated. On a second host, 14,000 callers got 773,000/s from three children, at 18 us and with 0.9 cores stolen. It takes 7.5 us a request at 700,000/s:
 2.5 to submit it, 1.9 to generate and check it, and the rest in receiving, timers and the runtime.
 
 **CPU is spread.** At 468,000/s on a disk, a write took 20 us over three nodes: flushes 3.5, client sockets and decoding 3.8, fetches 2.8, applying 2.6, the ordered step 1.6, and the rest in the log,
@@ -83,12 +83,18 @@ That shows coincidence, not proof, and a backlog's later seconds get whatever th
 
 | Run | Stolen cores | Storage pressure | Syncs over 10 ms on two nodes | The driver's collector | A node's collector | Other, or the first 3 s |
 |---|---|---|---|---|---|---|
+| 385,000/s for 305 s on the disk, after the fixes below | 0 | 30 | 25 | 34 | 97 | 13 |
 | 520,000/s for 130 s on the disk | 18 | 26 | 68 | 12 | 3 | 3 |
 | 700,000/s for 15 s on tmpfs | 0 | 0 | 0 | 5 | 3 | 1 |
 | 250,000/s for 60 s on tmpfs, three reserved cores a node | 4 | 0 | 0 | 7 | 9 | 3 |
 
-- A node marks for 5 to 25 ms without a backlog. The driver marked for 60 to 120 ms, and most of its pointers were in operations that an earlier backlog had left in its pools. It now drops those.
+- A node marks for 5 to 25 ms without a backlog. The driver marked for 60 to 120 ms, and most of its pointers were in operations that an earlier backlog had left in its pools. It now drops those, and marks for 33 to 48 ms.
 - On three cores, the worst seconds (190 to 410 ms) came as the heap passed the 1.5 GiB that had huge pages, and as a flush began. The first is fixed. The sort that starts a flush still does not yield.
+
+**The five-minute run had 199 slow seconds of 305**, most of them between 26 and 60 ms, and no failed request. It wrote 518 MB/s, which is 83% of the average of the saturated run, on another host.
+Its worst seconds, up to 2.1 s, came after 230 s, when compaction ran. The collector's column overstates its share: each leader collects in two seconds of three, so most seconds overlap a collection.
+The periods of ten seconds that had at most one slow second all held or followed a flush, and slow seconds returned as the memory tables grew. So the cause is probably ours, and follows the heap's growth:
+pages that the runtime released after the flush and faults in again are the first suspect. **That is not confirmed or fixed.** At 054f21b, three such runs at 405,000/s had 0 to 17 slow seconds, on yet another host.
 
 ## Not built: values that are written once
 
