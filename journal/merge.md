@@ -46,6 +46,27 @@ Each merge renewed the parents' retry results, so a range that merged often neve
 
 The mark of an automatic boundary is in the applied state, not in the descriptor, so clearing it needs no generation and clients never see it. The claim checks it, so a stale report cannot remove a boundary that `shard prepare` has kept. The first design let prepared boundaries expire after 30 days; they now stay, because a sale can be prepared months ahead.
 
+## What sales leave behind
+
+The target was 200 sales with memory, descriptors and disk within 10% of before. Every sale of three runs (225, 112 and 90, each with a kill or pause) kept every hold and ended with the two shards of before. The resources miss the target. Memory and descriptors are those of the one node that never restarts.
+
+| Readings | Live heap, MB | Descriptors | Four disks, MB | Their stores, MB |
+|---|---|---|---|---|
+| Under load, after 25 and 225 sales | 31, 142 | 44, 112 | 1,222, 2,297 | 6.6, 12.7 |
+| Under load, after 15, 30, 45, 60, 75 and 90, without settling | 28, 44, 61, 67, 68, 60 | 239, 178, 142, 223, 211, 192 | 580, 1,040, 1,716, 2,126, 2,119, 2,114 | 10, 19, 13, 29, 22, 17 |
+| Idle, after 12 and 112 | 15, 45 | 45, 223 | 73, 148 | 7.8, 13.4 |
+
+Under load the log grows to its limit whatever the shards do, so the test now stops the load before it reads. The first run has no heap profile. That of the last shows:
+
+| Growth | Cause | Bound |
+|---|---|---|
+| 20 MB | The caches of rows, versions and log entries fill | The memory budget |
+| 4 MB | The Go runtime's own allocations | Not traced; the goroutines stayed at about 335 |
+| 7 MB | A catalog tombstone and a log group for each of the 52 shard IDs of a sale | **None**: about 70 KB a sale |
+| 176 descriptors | A merge links its parents' small tables, and nothing compacts an idle store for their number | The file caches. The count rose and fell in the second run |
+
+Not tried: deleting a tombstone once no message for it can arrive, and compacting a child's small tables.
+
 ## Bugs of other systems
 
 | Bug | Scenario in test/simulation |
