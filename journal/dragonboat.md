@@ -56,7 +56,7 @@ In the trials above, our shard could split by itself. With automation frozen and
 
 A tenth of the offered holds conflict by design. Neither store met 25 ms, but Dragonboat had no backlog, and we had one at half of its rate.
 
-A second host, an hour of commits later, gave worse figures for us, and the same for Dragonboat:
+A second host, with a later build, gave worse figures for us, and the same for Dragonboat:
 
 | Data; seconds | Store | Offered/s | Applied/s | p50 / p99, ms | CPU, us a hold |
 |---|---|---|---|---|---|
@@ -65,5 +65,8 @@ A second host, an hour of commits later, gave worse figures for us, and the same
 | | Dragonboat v4 | 2,000,000 | 1,800,000 | 2.1 / 36 | 3.6 |
 | disk; 60 | splitkv | 660,000 | 594,000 | 14 / 80 | 10.0 |
 | | Dragonboat v4 | 900,000 | 810,000 | 5.3 / 46 | 4.1 |
+
+The builds do not seem to explain that. In three alternating pairs at 700,000/s on four reserved cores a node, the earlier build took 8.7, 7.3 and 7.7 us a hold, at a p99 of 241, 33 and 40 ms,
+and the later one 6.8, 6.7 and 6.2 us, at 44, 44 and 36 ms.
 
 A hold counts as failed here if it is unanswered 1 s after the schedule's end. Past the ordered step's limit our goodput falls, because the backlog costs the client and the gateway CPU too.
