@@ -163,13 +163,16 @@ func TestRebootedNodesServeWithoutHalfOfTheClusterOnceOneIsConfirmed(t *testing.
 }
 
 func TestLargeClusterRestartsWithoutAlmostAThirdOfItsNodes(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	runScenarios(t, map[string]bool{"restarted": false, "rebooted": true}, func(s *scenario, isReboot bool) {
 		for _, m := range s.Machines {
-			reboot(m)
+			if m.Kill(); isReboot {
+				reboot(m)
+			}
 		}
 		absentCount := 0
 		for _, m := range s.Machines {
-			if m != s.leader && m != s.follower && m != s.other && absentCount < 7 {
+			// Rebooted voters need each other, to check their disks.
+			if isNeeded := m == s.leader || m == s.follower || isReboot && m == s.other; !isNeeded && absentCount < 7 {
 				absentCount++
 			} else {
 				m.Start()
