@@ -43,3 +43,7 @@ At 60005df9, **the system shard's leader panicked** 0.4 s after the zone's loss.
 ## The fourth run
 
 The same questions, with that panic fixed.
+
+At 85e35e92, with a round trip of 2 ms and 0.03 to 0.98 cores stolen from a node, **no request failed** through the surge, the node's loss and the zone's. [Performance](../docs/performance.md#the-fleet) has the figures. So the second run's failures did not recur, which one run cannot turn into a cause. Placement still took 186 actions.
+
+Open: TLS, throttled disks, five minutes, a power cut inside the split, three runs of one commit, and the floor on the same machines. The p99 before the surge, 100 to 950 ms in the worst driver, is untraced.
