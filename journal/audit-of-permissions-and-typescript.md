@@ -25,7 +25,7 @@ Counters checked each returned value, reads, scans, a watch and the final sums.
 | 11 kills and pauses, with bulk writes on disks of 8 MB/s | 253,045 | 3, 3 | The longest write took 4.2 s |
 | Six bursts of 160,000, each with a kill or a pause | 586,262 | | None of the 373,738 rejected ones applied |
 
-**One pause of 3.0 s**, in six restarts after outages of 14 s, at 4 MB/s of writes on disks of 30 MB/s with continual merges. No request failed. A node got SIGTERM as soon as the previous one was ready, and a merge cut over 31 ms later with two ready replicas. The node that had just become ready created the child only after 3 s, in which it still replayed three earlier merges of that range. The cause is not confirmed. The logs suggest that the stopping node completed the cutover's majority, and that `caught_up` ignores a replica's backlog of merges.
+**One pause of 3.0 s**, in six restarts after outages of 14 s, at 4 MB/s of writes on disks of 30 MB/s with continual merges. No request failed. A node got SIGTERM as soon as the previous one was ready, and a merge cut over 31 ms later with two ready replicas. The node that had just become ready created the child only after 3 s, in which it still replayed three earlier merges of that range. [The merge's journal](merge.md#a-stop-beside-a-slow-disk) has the analysis (MERGE-2).
 
 `node slow-requests` answered in 2 s beside a paused leader, and named the missing node. It charged the failover to the gateway, and the resumed leader's write to replication.
 

@@ -65,7 +65,29 @@ Under load the log grows to its limit whatever the shards do, so the test now st
 | 7 MB | A catalog tombstone and a log group for each of the 52 shard IDs of a sale | **None**: about 70 KB a sale |
 | 176 descriptors | A merge links its parents' small tables, and nothing compacts an idle store for their number | The file caches. The count rose and fell in the second run |
 
-Not tried: deleting a tombstone once no message for it can arrive, and compacting a child's small tables.
+Not tried: deleting a tombstone once no message for it can arrive, and compacting a child's small tables. `TestKnownBugRetiredShardsLeaveTombstones` counts the tombstones (MERGE-1).
+
+## A stop beside a slow disk
+
+MERGE-2 is open. In a rolling restart on disks of 30 MB/s, one merge paused writes for 3.0 s. A node got SIGTERM 31 ms before the cutover, so the child's majority needed the node that had just restarted. That one froze both parents within 2 ms, and created the child 3.07 s later. It had just reported log syncs of 101 ms.
+
+Its disk was busy with obsolete work. A snapshot had given it the left parent, but it went on replaying and merging that shard's ancestors, and built two of them during the pause. `caught_up` asks only about the shards that have routes, so it does not see that work.
+
+The simulation needs no backlog, only the slow syncs. A build has 16, and the log's syncs for the catalog and the election follow. The longest write, with one seed, and without a delay of the parents' flushes:
+
+| One node's syncs | No stop | Another stops 2 s before the merge | At its begin entry | At its commit entry |
+|---|---|---|---|---|
+| Not delayed | 18 ms | 20 ms | 16 ms | 19 ms |
+| 100 ms | 13 ms | 2.4 s | 2.4 s | 3.7 s |
+| 160 ms | 17 ms | 4.3 s | 3.8 s | 3.5 s |
+
+The first guess was that the stopping node must not count as ready. It does count, but that is not the cause: the pause exceeds 2 s even if the node has stopped long before, because the slow replica reports ready too. `TestKnownBugStopAtMergeBesideSlowDiskPausesWrites` shows the stop at the commit entry.
+
+Not tried:
+
+- Counting only replicas with fast syncs as ready. A merge would then abort, but a stop just after the commit entry would still pause writes.
+- Dropping a replica whose keys a local descendant covers, or making `caught_up` wait for it. The first changes the rules of retirement; neither helps a disk that is slow for another reason.
+- Fewer serial syncs in the build, which would shorten every case.
 
 ## Bugs of other systems
 
