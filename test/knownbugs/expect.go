@@ -1,6 +1,6 @@
 // Package knownbugs marks the tests of open bugs as expected to fail.
 //
-// Each bug under "Known issues" in the README has a test whose name starts with TestKnownBug.
+// Each bug in docs/known-issues.md has a test whose name starts with TestKnownBug.
 package knownbugs
 
 import "testing"
