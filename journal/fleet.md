@@ -47,3 +47,7 @@ The same questions, with that panic fixed.
 At 85e35e92, with a round trip of 2 ms and 0.03 to 0.98 cores stolen from a node, **no request failed** through the surge, the node's loss and the zone's. [Performance](../docs/performance.md#the-fleet) has the figures. So the second run's failures did not recur, which one run cannot turn into a cause. Placement still took 186 actions.
 
 Open: TLS, throttled disks, five minutes, a power cut inside the split, three runs of one commit, and the floor on the same machines. The p99 before the surge, 100 to 950 ms in the worst driver, is untraced.
+
+## The full run
+
+The questions: does the fleet still fail no request with TLS, disks capped at 125 MiB/s, five minutes of load, a silent loss of the sale's leader inside its split, and later of its zone? What is the floor on those machines? And what breaks first with four on-sales at once, or one of 300,000/s? One machine cannot hold that load. The last two need no more than 100 s each, so they share a second fleet.

@@ -7,11 +7,14 @@ usage="usage: NODES=HOST:PORT,... START_TIME=UNIX_SECONDS $0 node INDEX | operat
        $0 report DRIVER_JSON..."
 
 : "${SPLITKV:=splitkv}" "${DATA_DIRECTORY:=${TMPDIR:-/tmp}}" "${OUTPUT_DIRECTORY:=.}"
-# The totals are divided among the drivers.
-: "${DRIVER_COUNT:=16}" "${CLIENT_COUNT:=5000}" "${BASE_RATE:=2000}" "${SALE_RATE:=60000}" "${SALE_MIB:=2048}"
+# The totals are divided among the drivers, and the drivers among the sales.
+: "${SALE_COUNT:=1}" "${DRIVER_COUNT:=16}" "${CLIENT_COUNT:=5000}" "${BASE_RATE:=2000}" "${SALE_RATE:=60000}" "${SALE_MIB:=2048}"
 : "${BACKGROUND_SHARD_COUNT:=128}" "${BACKGROUND_RATE:=2000}" "${BACKGROUND_MIB:=256}"
 # Seconds from START_TIME, before which the preload must have ended. A kill time of 0 means no kill.
-: "${SURGE_AT:=30}" "${DURATION:=300}" "${KILL_NODE_AT:=120}" "${KILL_ZONE_AT:=210}" "${KILLED_NODE_INDEX:=0}"
+# The first sale's leader is killed inside its split, or at KILL_LEADER_BY if no split has begun. Its zone follows.
+: "${SURGE_AT:=30}" "${DURATION:=300}" "${KILL_LEADER_BY:=120}" "${KILL_ZONE_AT:=210}"
+# With 1, a killed node's machine sends no reset either, as after a power cut. That needs root.
+: "${SILENT_KILL:=0}"
 read -ra node_arguments <<<"${NODE_ARGUMENTS:-}"
 read -ra driver_arguments <<<"${DRIVER_ARGUMENTS:-}"
 zone_count=3
@@ -32,6 +35,7 @@ read_settings() {
 	((START_TIME > EPOCHSECONDS)) || exit_with_usage "START_TIME is $START_TIME, which has passed"
 	((BACKGROUND_SHARD_COUNT % DRIVER_COUNT == 0)) ||
 		exit_with_usage "BACKGROUND_SHARD_COUNT is $BACKGROUND_SHARD_COUNT; expected a multiple of DRIVER_COUNT, $DRIVER_COUNT"
+	((DRIVER_COUNT % SALE_COUNT == 0)) || exit_with_usage "SALE_COUNT is $SALE_COUNT; expected a divisor of DRIVER_COUNT, $DRIVER_COUNT"
 	IFS=, read -ra addresses <<<"$NODES"
 	shards_per_driver=$((BACKGROUND_SHARD_COUNT / DRIVER_COUNT))
 	export SPLITKV_ENDPOINTS=$NODES
@@ -51,27 +55,47 @@ retry_until_start() {
 
 get_key_prefix() { printf 'sale%03d' "$1"; }
 
-run_node() {
-	local index=$1 end=$((DURATION + CHECK_SECONDS)) status=0
-	require_index "$index" ${#addresses[@]}
-	((KILL_ZONE_AT == 0 || index % zone_count != KILLED_NODE_INDEX % zone_count)) || end=$KILL_ZONE_AT
-	((KILL_NODE_AT == 0 || index != KILLED_NODE_INDEX)) || end=$KILL_NODE_AT
-	node_directory=$(mktemp -d "$DATA_DIRECTORY/splitkv-fleet-XXXXXX")
-	trap 'kill $(jobs -pr) 2>/dev/null || true; wait; rm -rf "$node_directory"' EXIT
-	timeout --foreground --signal KILL "$(get_seconds_until "$end")" "$SPLITKV" node start --data-dir "$node_directory" \
-		--listen "${addresses[index]}" --join "$NODES" --machine "machine$index" --zone "zone$((index % zone_count))" \
-		"${node_arguments[@]}" 2>"$OUTPUT_DIRECTORY/node$index.log" &
-	wait $! || status=$?
-	if ((EPOCHSECONDS < START_TIME + end - 1)); then
-		echo "node $index exited early with status $status; see $OUTPUT_DIRECTORY/node$index.log" >&2
-		return 1
-	fi
+get_sale_leader_index() {
+	"$SPLITKV" shard list --output json --endpoints "$1" | jq --exit-status --arg nodes "$NODES" '.shards[0].route
+		| .leader_node_id as $leader | .addresses[.shard.replicas | map(.node_id) | index($leader)] as $address
+		| $nodes | split(",") | index($address)'
 }
 
-# The drivers' sales share the first shard. Each background shard starts at its own key prefix.
+change_blackhole_rules() { ip rule "$1" sport "$2" blackhole && ip rule "$1" dport "$2" blackhole; }
+
+sleep_until() { sleep "$(get_seconds_until "$1")" & wait $!; }
+
+run_node() {
+	local index=$1 end=$((DURATION + CHECK_SECONDS)) log=$OUTPUT_DIRECTORY/node$1.log process_id leader_index
+	require_index "$index" ${#addresses[@]}
+	node_directory=$(mktemp -d "$DATA_DIRECTORY/splitkv-fleet-XXXXXX")
+	trap 'kill $(jobs -pr) 2>/dev/null || true; wait; rm -rf "$node_directory"; [[ -z ${silent_port:-} ]] || change_blackhole_rules del "$silent_port"' EXIT
+	"$SPLITKV" node start --data-dir "$node_directory" --listen "${addresses[index]}" --join "$NODES" \
+		--machine "machine$index" --zone "zone$((index % zone_count))" "${node_arguments[@]}" 2>"$log" &
+	process_id=$!
+	sleep_until $((SURGE_AT - 2))
+	leader_index=$(get_sale_leader_index "${addresses[index]}")
+	if ((KILL_LEADER_BY > 0 && index == leader_index)); then
+		grep --quiet 'split began' < <(timeout "$(get_seconds_until "$KILL_LEADER_BY")" tail --lines 0 --follow --pid "$process_id" "$log") || true
+	elif ((KILL_ZONE_AT > 0 && index % zone_count == leader_index % zone_count)); then
+		sleep_until "$KILL_ZONE_AT"
+	else
+		sleep_until "$end"
+	fi
+	kill -STOP "$process_id" || { echo "node $index exited early; see $log" >&2 && return 1; }
+	if ((SILENT_KILL)); then
+		silent_port=${addresses[index]##*:}
+		change_blackhole_rules add "$silent_port"
+	fi
+	{ kill -KILL "$process_id" && wait "$process_id"; } 2>/dev/null || true
+	sleep_until "$end"
+}
+
+# The drivers of a sale share one shard. Each background shard starts at its own key prefix.
 run_operator() {
 	local driver number split_keys=()
 	for ((driver = 0; driver < DRIVER_COUNT; driver++)); do
+		((driver == 0 || driver % (DRIVER_COUNT / SALE_COUNT) != 0)) || split_keys+=(--split-keys "$(get_key_prefix $driver)")
 		for ((number = 1; number <= shards_per_driver; number++)); do
 			split_keys+=(--split-keys "$(printf '~%s/%03d/' "$(get_key_prefix $driver)" $number)")
 		done
