@@ -20,13 +20,16 @@ func writeSeatInput(t *testing.T) (path string) {
 func TestUnsafeTransferCommandsOfOldReleasesAreRefused(t *testing.T) {
 	directory, path := backUpWithRelease(t, harness.BuildRelease(t, "7744f2b"), "put", "seat", "sold"), writeSeatInput(t)
 	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 1})
-	for release, commands := range map[string][][]string{
-		"7744f2b": {{"restore", directory}, {"import", path}},
-		"729ebc2": {{"restore", directory}, {"import", path}, {"import", path, "--overwrite"}},
+	for _, release := range []struct {
+		version, commit string
+		commands        [][]string
+	}{
+		{"v0.2.0", "7744f2b", [][]string{{"restore", directory}, {"import", path}}},
+		{"v0.3.0", "729ebc2", [][]string{{"restore", directory}, {"import", path}, {"import", path, "--overwrite"}}},
 	} {
-		for _, command := range commands {
-			result := harness.RunBinary(t, harness.BuildRelease(t, release), append(command, "--endpoints", cluster.Endpoints()[0])...)
-			require.Contains(t, result.Stderr, "of release "+release+" are unsafe", command)
+		for _, command := range release.commands {
+			result := harness.RunBinary(t, harness.BuildRelease(t, release.commit), append(command, "--endpoints", cluster.Endpoints()[0])...)
+			require.Contains(t, result.Stderr, "of release "+release.version+" are unsafe", command)
 			require.Empty(t, harness.RunOn(t, cluster, "export").RequireSuccess(t))
 		}
 	}
@@ -44,6 +47,6 @@ func TestTransferCommandsOfPreviousReleaseWork(t *testing.T) {
 func TestImportRefusesNodesOfPreviousRelease(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 1, Binary: harness.BuildRelease(t, harness.PreviousRelease)})
 	const exitUsage = 3
-	harness.RunOn(t, cluster, "import", writeSeatInput(t)).RequireFailure(t, exitUsage, "upgrade from release 7502f6a")
+	harness.RunOn(t, cluster, "import", writeSeatInput(t)).RequireFailure(t, exitUsage, "upgrade from release v0.4.0")
 	require.Empty(t, harness.RunOn(t, cluster, "export").RequireSuccess(t))
 }

@@ -16,7 +16,7 @@ import (
 const exitUnavailable, exitPrecondition, exitNotFound = 4, 5, 6
 
 func formatRefusal(node *harness.Node) string {
-	return "the node at " + node.Address + " runs a release older than 7502f6a; first upgrade every node to 7502f6a, or stop all nodes"
+	return "the node at " + node.Address + " runs a release older than v0.4.0; first upgrade every node to v0.4.0, or stop all nodes"
 }
 
 func forEachUnsupportedRelease(t *testing.T, test func(t *testing.T, old, current string)) {

@@ -1228,7 +1228,7 @@ type WriteID struct {
 	// If the voters' clocks contradict each other, it decides whether the write waits for
 	// a slow voter. It never confirms the time, and no TTL counts from it.
 	SentMicros int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
-	// Ignored. Callers that were written for release 7502f6a may set it.
+	// Ignored. Callers that were written for release v0.4.0 may set it.
 	ClockId       uint32 `protobuf:"fixed32,8,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -214,7 +214,7 @@ func (r *LoadRequest) validate() error {
 func (r *LoadRequest) validateSenderRelease() error {
 	if first := r.ListRecords()[0]; len(r.ExpectedVersions) == 1 && r.ExpectedVersions[0] == 0 &&
 		string(first.Key) == "\x00" && first.ExpiresAtMicros == 1 && first.Version != 0 {
-		return errors.New("import, restore and RaiseVersions of release 729ebc2 are unsafe; use a command or client of the cluster's release")
+		return errors.New("import, restore and RaiseVersions of release v0.3.0 are unsafe; use a command or client of the cluster's release")
 	}
 	return nil
 }

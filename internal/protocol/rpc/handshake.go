@@ -183,7 +183,7 @@ func AcceptFrames(
 			hello.WireVersion, wireVersion)
 	case protocol == ProtocolKV && hello.MaxClusterVersion == 0: // Its import sends loads that nothing fences.
 		refusal = status.Error(codes.FailedPrecondition,
-			"commands and clients of release 7744f2b are unsafe; use a command or client of the cluster's release")
+			"commands and clients of release v0.2.0 are unsafe; use a command or client of the cluster's release")
 	default:
 		self, refusal = checkHello(hello)
 	}

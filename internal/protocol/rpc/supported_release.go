@@ -14,8 +14,8 @@ import (
 type UnsupportedReleaseError struct{ Address string }
 
 func (e *UnsupportedReleaseError) Error() string {
-	return fmt.Sprintf("the node at %s runs a release older than 7502f6a; "+
-		"first upgrade every node to 7502f6a, or stop all nodes and start them on the new release", e.Address)
+	return fmt.Sprintf("the node at %s runs a release older than v0.4.0; "+
+		"first upgrade every node to v0.4.0, or stop all nodes and start them on the new release", e.Address)
 }
 
 // GRPCStatus marks the error as a refusal that no retry changes.

@@ -54,7 +54,7 @@ func createMark(ctx context.Context, store Store, name markName) (*loadMark, err
 // explainFirstMarkError takes the error of a command's first createMark.
 func explainFirstMarkError(err error) error {
 	if isRejected(err, client.ReasonInvalid) {
-		return fmt.Errorf("this command needs a cluster whose upgrade from release 7502f6a has finished; "+
+		return fmt.Errorf("this command needs a cluster whose upgrade from release v0.4.0 has finished; "+
 			"until then, use that release's command: %w", err)
 	}
 	return err
