@@ -2,6 +2,8 @@
 // and releases. Start a cluster with `splitkv cluster start`, then:
 //
 //	go run ./examples/seats -endpoints 127.0.0.1:7400
+//
+// docs/guide.md explains it, and a test compares that page's excerpts with this code.
 package main
 
 import (
@@ -21,6 +23,8 @@ import (
 const (
 	holdDuration = 10 * time.Minute
 	ticketLimit  = 4
+	// settleTimeout is within the 10 minutes for which a shard keeps an idempotency key.
+	settleTimeout = 5 * time.Minute
 )
 
 // cart is one customer's seats. A key's partition ends with its '#', so each
@@ -70,6 +74,30 @@ func (c *cart) buySeats(ctx context.Context) (client.Result, error) {
 	return c.store.Txn(ctx, ops, client.WithIdempotencyKey(fmt.Sprintf("buy/%s/%d", c.id, c.holdVersion)))
 }
 
+func (c *cart) checkOut(ctx context.Context) (client.Result, error) {
+	return settleWrite(ctx, c.buySeats)
+}
+
+// settleWrite calls write, which must have an idempotency key, until its outcome is known.
+// It returns the first call's UnknownError if ctx ends or settleTimeout passes before that.
+func settleWrite(ctx context.Context, write func(context.Context) (client.Result, error)) (client.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	result, firstErr := write(ctx)
+	if _, isUnknown := errors.AsType[*client.UnknownError](firstErr); !isUnknown {
+		return result, firstErr
+	}
+	for ctx.Err() == nil {
+		// A rejected retry says nothing about the first call.
+		result, err := write(ctx)
+		if _, isConflict := errors.AsType[*client.ConflictError](err); err == nil || isConflict {
+			return result, err
+		}
+		time.Sleep(time.Second)
+	}
+	return result, firstErr
+}
+
 // releaseSeats cannot free a seat that another cart has held since.
 func (c *cart) releaseSeats(ctx context.Context) (client.Result, error) {
 	return c.updateSeats(ctx, func(key string) client.Op {
@@ -88,14 +116,13 @@ func (c *cart) buildSeatOps(buildOp func(key string) client.Op) (ops []client.Op
 	return ops
 }
 
-func sellTickets(ctx context.Context, endpoints []string) error {
+func sellTickets(ctx context.Context, endpoints []string, event string) error {
 	store, err := client.New(ctx, client.Config{Endpoints: endpoints})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 
-	event := "event/" + rand.Text()[:8] + "/" // a new one for each run
 	newCart := func(id, account string, seats ...string) *cart {
 		return &cart{store: store, event: event, id: id, account: account, seats: seats}
 	}
@@ -111,14 +138,14 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 		{"cart-2 holds", second.holdSeats},
 		{"cart-3 holds", third.holdSeats},
 		{"cart-1 extends", first.extendHold},
-		{"cart-1 buys", first.buySeats},
-		{"cart-1 buys again", first.buySeats},
+		{"cart-1 buys", first.checkOut},
+		{"cart-1 buys again", first.checkOut},
 		{"cart-3 releases", third.releaseSeats},
-		{"cart-3 buys without a hold", third.buySeats},
+		{"cart-3 buys without a hold", third.checkOut},
 		{"cart-3 holds again", third.holdSeats},
-		{"cart-3 buys", third.buySeats},
+		{"cart-3 buys", third.checkOut},
 		{"cart-4 holds", fourth.holdSeats},
-		{"cart-4 buys past the ticket limit", fourth.buySeats},
+		{"cart-4 buys past the ticket limit", fourth.checkOut},
 	} {
 		result, err := step.run(ctx)
 		conflict, isConflict := errors.AsType[*client.ConflictError](err)
@@ -146,8 +173,9 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:7400", "host:port of one or more nodes, separated by commas")
+	prefix := flag.String("prefix", "event/"+rand.Text()[:8]+"/", "prefix of all keys; by default a new one for each run")
 	flag.Parse()
-	if err := sellTickets(context.Background(), strings.Split(*endpoints, ",")); err != nil {
+	if err := sellTickets(context.Background(), strings.Split(*endpoints, ","), *prefix); err != nil {
 		log.Fatal(err)
 	}
 }
