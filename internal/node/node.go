@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -114,10 +115,12 @@ type Node struct {
 	shared  *replica.Shared
 	routes  *routing.Table
 
-	diskCheck     diskCheck
-	membership    membershipCheck
-	peerEpochs    *peerEpochs
-	peerPositions *peerPositions
+	diskCheck diskCheck
+	// unsupportedPeers maps a node's ID to its *rpc.UnsupportedReleaseError.
+	unsupportedPeers sync.Map
+	membership       membershipCheck
+	peerEpochs       *peerEpochs
+	peerPositions    *peerPositions
 	// fence mirrors that of the identity, so that a message takes no lock for it.
 	fence atomic.Pointer[statepb.RecoveryFence]
 	// detectorPeer is a node that the rollback detector named at the start, or zero.

@@ -39,6 +39,7 @@ func (c checkedNetwork) Send(to ids.NodeID, message *peerpb.Message) bool {
 // NotifyPeerConnected precedes the messages of a new connection, which a resumed process must open. If that is the
 // local one, its queue may hold writes that it has forwarded since. If it is the peer, its last connection may not have failed here.
 func (n *Node) NotifyPeerConnected(peer ids.NodeID, isControlLane bool) {
+	n.unsupportedPeers.Delete(peer)
 	if n.options.checkMachine() && isControlLane {
 		n.peerPositions.recordDisconnection(peer)
 	}

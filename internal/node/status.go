@@ -112,7 +112,8 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 		record := n.shared.Catalog.Get(shard)
 		route, reason := &pb.Route{Shard: record.Shard}, ""
 		if r := n.replicas.get(shard); r != nil {
-			route, reason = r.View().Route(), cmp.Or(r.View().RecoveryReason, membershipReason)
+			route = r.View().Route()
+			reason = n.adviseUpgrade(route, cmp.Or(r.View().RecoveryReason, membershipReason))
 		} else if !isTombstone(record) && !record.IsFrozen() && !record.IsPending() {
 			reason = n.replicas.describeStoppedReplica(record)
 		}

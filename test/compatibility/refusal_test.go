@@ -3,6 +3,7 @@ package compatibility_test
 import (
 	"context"
 	"os"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -103,6 +104,9 @@ func TestNodeRefusesOldPeersAndCanReturnToThem(t *testing.T) {
 		}
 		harness.RunBinary(t, old, "--endpoints", nodes[1].Address, "put", "seat", "sold").RequireSuccess(t)
 		harness.Run(t, "--endpoints", nodes[0].Address, "--command-timeout", "1s", "get", "seat").RequireFailure(t, exitUnavailable, "")
+		status := harness.Run(t, "--endpoints", nodes[0].Address, "cluster", "status")
+		require.Regexp(t, regexp.QuoteMeta(formatRefusal(nodes[1]))+"|"+regexp.QuoteMeta(formatRefusal(nodes[2])), status.Stdout)
+		require.NotContains(t, status.Stdout, "confirm-disk")
 
 		previous := harness.BuildRelease(t, harness.PreviousRelease)
 		nodes[0].Stop(syscall.SIGTERM)

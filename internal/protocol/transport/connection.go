@@ -78,7 +78,7 @@ func (c *connection) receive() {
 		c.unacknowledgedSince.Store(0)
 		switch {
 		case slices.ContainsFunc(batch.Messages, isFromUnsupportedRelease):
-			c.close(&rpc.UnsupportedReleaseError{Address: t.addresses.GetAddress(c.peer.id)})
+			c.close(t.refusePeer(c.peer.id, t.addresses.GetAddress(c.peer.id)))
 			return
 		case len(batch.Messages) > 0:
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))

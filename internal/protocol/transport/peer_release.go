@@ -20,13 +20,13 @@ const releaseProbeTimeout = time.Second
 // can run only on an outdated copy of peer's data directory. Such a process must not take over peer's address either.
 func (t *Transport) checkPeerRelease(peer ids.NodeID, address string, release ids.Release, maxVersion ids.ClusterVersion) error {
 	if maxVersion < ids.ClusterVersion2 {
-		return &rpc.UnsupportedReleaseError{Address: address}
+		return t.refusePeer(peer, address)
 	}
 	// The other lanes connect while requests wait, so they rely on the control lane's probe.
 	if release == 0 && t.getPeer(peer).lanes[controlLane].getConnection() == nil {
 		// A node of 7502f6a that is starting or cannot be dialed must pass. isFromUnsupportedRelease covers that gap.
-		if refusal, isRefused := errors.AsType[*rpc.UnsupportedReleaseError](t.probeRelease(address)); isRefused {
-			return refusal
+		if _, isRefused := errors.AsType[*rpc.UnsupportedReleaseError](t.probeRelease(address)); isRefused {
+			return t.refusePeer(peer, address)
 		}
 	}
 	if required := t.handler.GetRequiredVersion(peer); maxVersion < required {
@@ -34,6 +34,12 @@ func (t *Transport) checkPeerRelease(peer ids.NodeID, address string, release id
 			"the release of node %d knows cluster version %d, but the cluster requires %d; upgrade the node", peer, maxVersion, required)
 	}
 	return nil
+}
+
+func (t *Transport) refusePeer(peer ids.NodeID, address string) error {
+	refusal := &rpc.UnsupportedReleaseError{Address: address}
+	t.handler.NotifyPeerUnsupported(peer, refusal)
+	return refusal
 }
 
 // probeRelease connects as a client, because the peer protocol cannot tell 729ebc2 from 7502f6a before its first message.

@@ -26,6 +26,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
 
@@ -40,6 +41,8 @@ type Handler interface {
 	NotifyPeerDown(ids.NodeID)
 	// NotifyRequestsLost says that forwards to the peer, or their replies, may have been lost.
 	NotifyRequestsLost(ids.NodeID)
+	// NotifyPeerUnsupported says that the peer was refused for its release. That holds until it connects.
+	NotifyPeerUnsupported(ids.NodeID, *rpc.UnsupportedReleaseError)
 	// GetRequiredVersion returns the lowest cluster version that a peer's release must know.
 	GetRequiredVersion(peer ids.NodeID) ids.ClusterVersion
 }

@@ -92,10 +92,11 @@ func (n *testNode) NotifyPeerConnected(_ ids.NodeID, isControlLane bool) {
 	}
 }
 
-func (n *testNode) NotifyPeerDown(ids.NodeID)                        { n.downCount.Add(1) }
-func (n *testNode) NotifyRequestsLost(ids.NodeID)                    { n.lossCount.Add(1) }
-func (n *testNode) GetRequiredVersion(ids.NodeID) ids.ClusterVersion { return n.diskVersion }
-func (n *testNode) LearnAddress(id ids.NodeID, address string)       { n.book.Store(id, address) }
+func (n *testNode) NotifyPeerDown(ids.NodeID)                                      { n.downCount.Add(1) }
+func (n *testNode) NotifyRequestsLost(ids.NodeID)                                  { n.lossCount.Add(1) }
+func (n *testNode) NotifyPeerUnsupported(ids.NodeID, *rpc.UnsupportedReleaseError) {}
+func (n *testNode) GetRequiredVersion(ids.NodeID) ids.ClusterVersion               { return n.diskVersion }
+func (n *testNode) LearnAddress(id ids.NodeID, address string)                     { n.book.Store(id, address) }
 
 func (n *testNode) GetAddress(id ids.NodeID) string {
 	address, _ := n.book.Load(id)
