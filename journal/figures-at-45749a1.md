@@ -305,3 +305,17 @@ One cluster: 975 machines of one core in three zones, with two nodes each (`--me
 | The system leader's zone is cut off at 200,000/s | Throughput holds, but **0.23% fail, and status still shows thousands of shards as unknown after a minute** |
 
 The known causes of those failures are fixed, but 1,000 machines have not run since. On 294, at 58,800 writes/s, status was right 7 s after the system leader's zone was cut off, and repair took 67 s. There **4,628 of 6.9 million requests ended as unknown**, which is the share of two shards that a crash at start-up, since fixed, had left without a quorum.
+
+## A cluster for 3 TB
+
+Use 24 nodes in three zones, each with 4 cores, 16 GiB and 1.2 TB of disk. With 128 shards, a node holds 16 replicas and 375 GB. The times are extrapolated from [a few nodes with a few GiB](#import).
+
+| Operation | 256-byte values | 64-byte values |
+|---|---|---|
+| Catch up after 30 minutes at 2,000 writes/s a shard | 45 s, from 17 GB of log | 15 s or more, from 9 GB |
+| Rebuild one replica under load. A lost node's replicas are rebuilt in parallel | 3 to 4 minutes | the same |
+| Back up to a shared location that takes 4.3 GiB/s | 11 minutes | the same |
+| Restore from one | 18 minutes, if each disk writes 670 MiB/s | 30 minutes, at 400 MiB/s |
+| Import, with several files and commands | as long, and 6 core-hours for the commands | as long, and 13 core-hours |
+
+One GiB of memory for each 40 GiB of table files is 400 times the default index. Three replicas of 3 TB then need 9 GiB on each of 24 nodes. The whole index fits with 4 times as much for values of 256 bytes, and 10 times for 64, which halves a cold lookup's reads.

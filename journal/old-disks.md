@@ -136,3 +136,11 @@ A disk cannot tell that it is old, so it is checked against what is not on it:
 | The hypervisor's generation counter, in `/dev/vmclock0` | a virtual machine that resumes from a snapshot. The process restarts itself before it sends a message or takes a request, and recovers as after a reboot |
 | Each other node's record of the node's last message, and the checksums of log entries | such a machine without that counter, if the nodes that it reaches have exchanged messages with it since the snapshot, or hold entries that it has forgotten. A replica whose entries have diverged deletes them, and is reported as corrupt until its files have verified |
 | For a replica that lists no other voter: the `--join` addresses, the node registry, a peer that the file names, and any node that reaches it. Each must answer | a copy from before the cluster grew |
+
+## What a start waits for
+
+After a process restart, its replicas vote as soon as a running node answers, or else after 2 s, unless an [upgrade](../docs/deployment.md#upgrade) from cluster version 1 is unfinished. After a reboot, the node cannot tell its disk from an older copy that has forgotten votes and writes. Its replicas are then *recovering*: each asks a majority with a leader, or all other voters, what it may have missed, and catches up before it votes. A voter answers from its log, even if its store is full, failing or corrupt. A node whose disk really was restored from a copy recovers the same way.
+
+A shard's only voter has nobody to catch up from, and might be a copy from before the cluster grew. It waits until every other node that it knows of, unless removed, and every `--join` address, has answered. If it knows of none, it waits 3 s after each start for one to reach it. A node whose join was interrupted answers by joining again from the same directory. Give the first node of a cluster `--join` as soon as there are others.
+
+A node refuses to start while a process on the same machine runs on a copy of its directory. On different machines, each of the two logs an error and keeps recovering; stop one.

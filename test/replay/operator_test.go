@@ -118,7 +118,7 @@ func chooseSplitKeys(shard *pb.Shard) (splitKeys [][]byte) {
 	return splitKeys
 }
 
-// takeBackup decodes the pieces as docs/data.md describes them.
+// takeBackup decodes the pieces as docs/formats.md describes them.
 func (r *run) takeBackup() {
 	time.Sleep(rand.N(8 * time.Second))
 	directory, start := r.t.TempDir(), getTime()

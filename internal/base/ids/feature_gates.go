@@ -6,7 +6,7 @@ package ids
 // A gate guards only writing. A node's knowledge of the version can lag, so readers accept all that they know.
 type Feature ClusterVersion
 
-// The gates of finished features. docs/formats.md lists what each version adds.
+// The gates of finished features. internal/FORMATS.md lists what each version adds.
 const (
 	// FeatureCompactEntries allows log entries of format 2.
 	FeatureCompactEntries = Feature(ClusterVersion2)

@@ -6,6 +6,17 @@
 //
 // Import and export exchange JSON Lines with other programs. Both run in
 // bounded memory and can resume.
+//
+// A restore refuses a cluster that holds a record, verifies the backup, and starts an
+// epoch of versions. It then writes the idempotency keys, so that a retry gets its first
+// result, checks again that the cluster is empty, and writes the records. A marker key
+// names the only command that may write. A resumed restore refuses any record that is not
+// the backup's, takes the marker over, and writes only what the shards have never loaded.
+//
+// An import is identified by a digest of its uncompressed input and by whether it
+// overwrites. Shards store its position in each range atomically with the records. It
+// stays unfinished while a key is missing, or differs despite overwriting, so that a repeat
+// changes nothing. After a kill, its loads can apply until the next import begins to write.
 package backup
 
 import (
