@@ -15,6 +15,9 @@ const (
 	busyRate, lightRate = 2750, 2400
 	// A round of under minRoundRequests saves too little for its delay. One of maxRoundRequests needs to grow no further.
 	minRoundRequests, maxRoundRequests = 6, 768
+	// With crowdedShardCount busy shards for each core, requests seldom meet by themselves, and each costs its own entry, sync and frames.
+	// From crowdedRate a second for each core, those take a quarter of the CPU, so the node takes maxInterval.
+	crowdedShardCount, crowdedRate = 5, 200
 
 	// batchPhase is the share of an interval that a gateway has to read its clients and reach the leaders.
 	batchPhase = 0.375
@@ -200,13 +203,16 @@ func (p *Pacer) isUnsteady() bool {
 
 // chooseInterval returns the interval for rate requests a second, if that rate does not depend on it.
 // On a busy node it grows with each busy shard, which keeps the rate of entries constant.
-// Any other has cores to spare, and takes the shortest that gathers minRoundRequests.
+// Any other, unless it is crowded, has cores to spare, and takes the shortest that gathers minRoundRequests.
 func (p *Pacer) chooseInterval(rate float64) time.Duration {
 	shardCount := 0
 	for _, count := range p.shardSamples {
 		if count >= minShardSamples {
 			shardCount++
 		}
+	}
+	if !p.isBusy && shardCount >= crowdedShardCount*p.coreCount && rate >= float64(crowdedRate*p.coreCount) {
+		return maxInterval
 	}
 	limit := min(2*time.Duration(shardCount)*minInterval, maxInterval)
 	if !p.isBusy {

@@ -87,6 +87,9 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 		{4, 5, 1000, 8 * time.Millisecond},
 		{4, 5, 10_000, 8 * time.Millisecond},
 		{1, 4, 2200, 4 * time.Millisecond},
+		{1, 10, 500, maxInterval},
+		{4, 10, 500, 0},
+		{4, 64, 1000, maxInterval},
 		{1, 3, 3000, maxInterval},
 	} {
 		m := newLoadModel(test.coreCount, test.shardCount)
