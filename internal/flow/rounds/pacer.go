@@ -29,8 +29,8 @@ const (
 
 	// One round in probePeriod measures what arrives in its last 1/probeDivisor.
 	probePeriod, probeDivisor = 4, 4
-	// Pacing begins with a trial, in each trialPeriod-th window: trialFactor times the interval, until trialRequestCount requests are due.
-	trialPeriod, trialFactor, trialRequestCount = 4, 4, 24
+	// Pacing begins with a trial, in each trialPeriod-th window: each round is probed until trialRequestCount requests are due.
+	trialPeriod, trialRequestCount = 4, 24
 	// Pacing ends if its first window has under minRateShare of the rate before, less noiseDeviations standard deviations.
 	minRateShare, noiseDeviations = 0.9, 3
 	// A check divides the interval by checkDivisor for checkDuration, and ends pacing if the rate then rises as much.
@@ -45,7 +45,7 @@ const (
 // therefore send their entries together, and a follower syncs those of all its leaders at once.
 //
 // Callers that wait for a response before their next request would lose throughput to any
-// interval. Their requests arrive in one part of a long round, and the node is then not paced.
+// interval. Their requests arrive in one part of a round, and the node is then not paced.
 // One trial can miss that, so pacing also ends if the rate falls as it begins, or rises while rounds are shorter.
 type Pacer struct {
 	coreCount int
@@ -126,9 +126,7 @@ func (p *Pacer) GetBatchDelay(now time.Time) time.Duration {
 }
 
 func (p *Pacer) getRoundInterval() time.Duration {
-	if p.isTrial {
-		return p.getTrialInterval()
-	} else if !p.checkStart.IsZero() {
+	if !p.checkStart.IsZero() {
 		return p.interval / checkDivisor
 	}
 	return p.interval
@@ -173,19 +171,17 @@ func (p *Pacer) updateInterval(now time.Time) {
 		p.checkedRate = max(p.checkedRate, rate)
 	case target > 0 && wall/windowDuration%trialPeriod == 0: // All nodes try together, because their callers are the same.
 		p.interval, p.isTrial, p.trialStart, p.unpacedRate, p.checkedRate = target, true, now, rate, rate
-		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.getTrialInterval()*(probeDivisor-1)/probeDivisor)
+		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.interval*(probeDivisor-1)/probeDivisor)
 	}
 	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
 	p.requestCount, p.sampleCount, p.earlyBytes, p.lateBytes = 0, 0, 0, 0
 	clear(p.shardSamples)
 }
 
-func (p *Pacer) getTrialInterval() time.Duration { return min(trialFactor*p.interval, maxInterval) }
-
 // hasRateFallen compares the requests since trialStart with Poisson arrivals at unpacedRate.
 // It allows for one round that other event loops have not counted yet.
 func (p *Pacer) hasRateFallen(now time.Time) bool {
-	expectedCount := p.unpacedRate * max(now.Sub(p.trialStart)-p.getTrialInterval(), 0).Seconds()
+	expectedCount := p.unpacedRate * max(now.Sub(p.trialStart)-p.interval, 0).Seconds()
 	return float64(p.requestCount) < minRateShare*expectedCount-noiseDeviations*math.Sqrt(expectedCount)
 }
 
