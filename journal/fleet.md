@@ -51,3 +51,19 @@ Open: TLS, throttled disks, five minutes, a power cut inside the split, three ru
 ## The full run
 
 The questions: does the fleet still fail no request with TLS, disks capped at 125 MiB/s, five minutes of load, a silent loss of the sale's leader inside its split, and later of its zone? What is the floor on those machines? And what breaks first with four on-sales at once, or one of 300,000/s? One machine cannot hold that load. The last two need no more than 100 s each, so they share a second fleet.
+
+At 45749a1e, one run of each. The floor, at 60,000/s alone, had a median of 17 to 24 ms and a p99 of 126 to 146 ms.
+
+| | The fleet, 300 s | Four on-sales | One of 300,000/s |
+|---|---|---|---|
+| Failed or unknown: the sales; other shards | 753,989; 1,543,868 | 132,519; 0 | 1,854,958; 0 |
+| Before the surge: CPU and packets for a write | 108 us; 3.9 | 98 us; 3.8 | 97 us; 3.6 |
+
+- **The fleet** failed nothing through the surge and the leader's loss inside its split, and then failed requests for all 90 s after the zone's loss. A machine was at 2.4 of its 4 cores before the surge: 1.1 in the node, and the rest in the tunnel and the kernel, whose cost follows packets. The hosts took 2 to 2.5 cores from two survivors, and with a zone down every survivor is a required voter.
+- **Four on-sales:** one of them split only 24 s after the surge, and its moves took 24 to 27 s.
+- **300,000/s** split into nine after 0.9 s. Goodput then stayed at 35,000 to 58,000/s for 8 s, while nine moves shared three capped disks. Afterwards it served the whole rate.
+- A correction to the first run: the background comes from 256 clients at 1,000 writes/s each, not from the sale's 5,000.
+
+## Packets, and a few hundred machines
+
+Two questions. Which of two changes to the rounds lowers the packets and CPU of the fleet's base load? That needs the fleet, for 20 s a variant. And what breaks first with 10,000 shards on one-core machines at 500 writes/s each, with on-sales that split and the loss of the system leader's zone? 240 machines are the fewest that give a node's directory, reports and peers a realistic load; each then has 125 replicas, four times its share among 1,000.
