@@ -60,3 +60,16 @@ After a split, the parent holds the space until no child is [pending](../docs/sp
 A compaction needs space for the live rows of its inputs. Every flush therefore divides its files into key ranges that can be compacted separately. A range holds at most about an eighth of the store's compacted rows, but that limit stays between 16 and 256 MiB, and a file of up to 32 MiB can extend each end. If a range's live rows do not fit, its compaction is retried at least every 32 s, and the range keeps its garbage until more rows are deleted or space is added ([HANG-1](../README.md#known-issues)). Each attempt to reclaim garbage starts at a random sample of it, so other ranges can free that space.
 
 A node that starts with less than 128 MiB free deletes partial snapshots and the staging files of splits before it opens its stores.
+
+## The resulting thresholds
+
+| Free space below | The node |
+|---|---|
+| 1 GiB | defers no compaction, and compresses its output |
+| 512 MiB | hands over its leaderships, refuses all writes but transactions that only delete, and sweeps expired rows faster |
+| 128 MiB | as a follower, refuses entries that add rows. A leader that needs it for a majority accepts only deletions |
+| 64 MiB | refuses deletions too |
+| 32 MiB | postpones flushes and compactions that write a table over 1 MiB |
+| 16 MiB | stops sweeps, and takes no entry or snapshot |
+
+A new replica needs its size plus 512 MiB, and `node status` shows how much space a refused snapshot needs. If a lagging or corrupt voter's snapshot fits only in the place of its store, the node deletes that store first, once the other voters have committed an entry without it. After a split, the parent holds its space until no child is [pending](../docs/split.md#after-the-cutover), so a pending child that lacks space may be deleted and rebuilt in the same way.

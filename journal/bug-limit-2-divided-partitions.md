@@ -74,3 +74,19 @@ on the 80 MB partition, in 6 of 90 reads. Callers of single pages lost theirs 75
 ## The resulting mechanism
 
 If the response to a get, or to a scan with `pin_snapshot`, ends inside a partition, the node pins the store's snapshot for the [next request](../docs/api.md#large-partitions). A pinned snapshot's log time cannot advance, so on a shard with TTLs the read first waits for a new entry. A scan's cursor also holds a digest of the keys and versions returned so far. A leader without the snapshot reads those rows again, and continues in its own snapshot if the digest matches.
+
+## The resulting limits
+
+A node keeps a snapshot between the responses of a [large partition](../docs/api.md#large-partitions). It checks these limits four times a second, and drops finished reads' snapshots first, then those that no request has continued, then those whose readers advanced longest ago. A repeated request renews none.
+
+| What | Limit |
+|---|---|
+| Time until the reader advances | 30 s after the first response, then 5 minutes; 10 s after the last response |
+| Age | 1 hour; 10 s while the disk has less than 1 GiB free |
+| Snapshots on a node | 4,096 |
+| Flushed memory tables that they keep | half of the [memory tables' share](../docs/overload.md#memory). The last snapshot in that order may exceed that alone |
+| Rows that a scan has passed, if it is to outlive its snapshot | 1,000,000; a row counts once more for each 512 bytes |
+
+Until a snapshot is dropped, the disk keeps the rows that have been overwritten or deleted since.
+
+A response ends inside a partition at 10,000 records, at 2 MiB, or after 200,000 deleted or expired rows. A scan whose snapshot has ended continues in a new one if the records that it has returned from the partition are unchanged there.

@@ -149,3 +149,30 @@ BBR did keep one connection at 43 kbit/s for 12 s after a cap, but CUBIC was no 
 - Repeats after a closed connection are free, so on a downlink with a fraction of the needed bandwidth they reach a quarter of the writes.
 - Of seeds 2 to 21, the LOAD-3 test took 2.2 and 2.3 s in two, and "leader killed" 557 ms in one. The simulated client sees a reset only at its next check, which may explain the last.
 - Reads stay on a slow link for as long as they meet their deadlines.
+
+## The resulting rules
+
+| Client | Sends to |
+|---|---|
+| One with at least about 1/256 of the cluster's requests, or 2,000 a second. Each KiB counts as a request | the leaders |
+| Any other | the first of its two homes, or the second while the first leads a surge |
+| A Go client of release v0.4.0 | the leaders. One that gets 4,000 requests a second from such clients names up to 16 other nodes as their relays |
+| A gRPC caller | the node that it dialed. Spread such callers over all nodes |
+
+A client connects to its homes when it starts. They are spread evenly over the nodes that are not draining, and are in different zones, or else on different machines. Set `Config.Zone` to have the first in the client's own zone. A lost home is replaced within 10 s. A new node gets the clients that start or dial after it has joined.
+
+A slow response is never taken for a failure. The client only pings, twice a second unless it sees packet loss, or is busy and its last ping was slow, and a ping waits in no shard's queue.
+
+| Event | Result |
+|---|---|
+| A shard is slow or overloaded | Requests wait or are [refused](../docs/overload.md). The client repeats nothing, and dials nothing |
+| The leader fails | The gateway finds the next, and repeats the requests itself. A client that sends to leaders asks another node for the route |
+| A connection breaks, or its node stops | The client repeats its requests through another node within milliseconds |
+| A node hangs, or its link to the client is far slower than another node's | The client leaves it after about 0.4 s, or later on a network with long round trips |
+| A node loses many packets (seen on Linux only) | Its clients use their other home, and repeat its late requests there |
+| All of a client's connections are slow | It stays. It closes those that are silent for 4 s, and repeats their requests |
+| A gateway reaches no replica of a shard; only not its leader | It says so after about 0.3 s; 0.8 s, and the client uses another for that shard |
+
+Other requests that a node may still hold are repeated only within a budget: a tenth of the client's recent requests, plus ten. Whoever repeats a write marks it as in doubt, so [it applies at most once](../docs/guarantees.md) and is never reported as rejected. A write without a write ID is never repeated, and ends as unknown.
+
+Small writes do not wait behind large transfers. For a minute after a response of 128 KiB or more, a client's reads use connections of their own. A busy client does that from 16 KiB on, and for writes of over 32 KiB.

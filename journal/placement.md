@@ -84,3 +84,20 @@ A new system leader continues each timeout from the last message that any other 
 - A move whose target falls silent, drains or fills up is cancelled. After a failed move, its target gets no replica for 15 s, doubling up to 10 minutes, or until it restarts. After a failed transfer, the same holds for leaderships from balance, which also skips a follower that lags.
 - A node that starts asks another to dial its `--advertise` address. An empty node gets no replica before the answer. While the dial fails, it gets none, and `cluster status` says why.
 - Relief allows for the nodes' numbers of cores. Otherwise, relief and balance assume that all nodes are equal. Neither transfers the system shard's leader.
+
+## The resulting limits
+
+- Use equal nodes, in zones of equal size. Only relief allows for different numbers of cores.
+- If too few zones are left, replicas share one, and are separated again later. No replica moves to the machine of another; a repair waits for a further machine.
+- A node sends two snapshots at once and receives two (eight of shards under 64 MiB), each at up to `--snapshot-rate`. Moves other than relief yield to requests, so a repair takes longer on saturated machines.
+- A node gets no replica while others cannot dial its `--advertise` address, and `cluster status` says why. After a failed move, its target gets none for 15 s, doubling up to 10 minutes, or until it restarts.
+
+`splitkv cluster events` lists the last 8,192 splits, merges, moves, changes of leader and operators' commands, each with its reason and outcome. What happens while the system shard is down may be missing.
+
+The new replica starts as a learner, and receives a snapshot from one of the voters. It verifies the files, replays the rest of the log, and replaces the old voter by joint consensus. The old replica is deleted about 5 s later. Idle nodes copy at full speed; busy ones slow down, to no less than 64 MiB/s.
+
+Until joint consensus, `shard move ID --cancel` gives up a shard's moves, and so does a split. A move may take any time, but fails if its target does not answer in the first 10 s, is down for 30 s, or makes no progress for 2 minutes. Placement cancels a move whose target falls silent, drains or fills up.
+
+Up to 20,000 shards can be pinned. At most 16 automatic splits run at once in the cluster; `shard list` shows why one was declined.
+
+If shards are large, raise `--dead-node-timeout` on the system shard's nodes above your reboot time. A node that returns stops any repair that has not started. For 4 s after the system shard changes its leader, a node can show as unknown (`liveness_unknown`).

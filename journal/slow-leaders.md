@@ -137,3 +137,12 @@ Peers also judge a leader whose bandwidth is far below its traffic. Each message
 A slow node, like one with a full disk or a [failing store](../docs/recovery.md#disk-problems), gets no leadership from a transfer or from placement. A slow one is also never the first leader of a child, and it sends its backlog back to the Go clients instead of forwarding it. It can still win an election, and then hands over. If it still leads after 0.5 s, its followers hold an ordinary election, which needs a majority. `cluster status` gives the reason.
 
 A new leader that is still applying earlier entries after a second hands over to a voter that has applied them.
+
+## What a stalled leader does
+
+| Cause | Meaning | The leader |
+|---|---|---|
+| `apply`, `fetch` | its own log or store finishes no write, or no read | hands over at once, and steps down after 4 s if that fails |
+| `quorum` | no majority acknowledges its entries | steps down after 4 s, unless the other voters are down, full or unable to sync, or one is receiving its snapshot |
+| `storage`, `clock` | flushes, compactions or a split are too far behind; no majority confirms the time | stays |
+| `disk_full` | it refuses writes for lack of space | hands over at once, if a voter has space |

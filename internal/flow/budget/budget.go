@@ -4,6 +4,9 @@
 // not bounded. So each kind of user gets one share for the whole node. Caches and
 // memory tables take theirs as a size. Connections and queues come and go, so each
 // has an Account in a Pool, which keeps part of the share free for the others.
+//
+// No share covers about 0.25 MiB for each replica, 0.5 MiB more for each busy leader, up to
+// 70 MiB for each snapshot that the node sends, or up to 11% for reads of large partitions.
 package budget
 
 import (

@@ -11,6 +11,11 @@
 // A coordinator keeps nothing that others need: any node can make the home decide an
 // attempt, which aborts it unless it has committed, and then release its locks.
 // A LockWaiter does so for the requests that meet a lock, and a Sweeper for the rest.
+//
+// The commit is an ordinary write with the caller's write ID and idempotency key, so only
+// one attempt can pass. All records get the highest version that a partition proposed.
+// An earlier transaction aborts a later one that blocks it at once, so waits form no cycle.
+// A blocked request goes before the prepares of later transactions, so a busy key starves nobody.
 package transactions
 
 import (

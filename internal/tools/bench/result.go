@@ -9,7 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/tools/bench/watchcheck"
 )
 
-// Result is the outcome of a run. docs/benchmark.md defines each field.
+// Result is the outcome of a run. bench/README.md defines each field.
 // Scripts depend on the JSON names: add fields, and never change one.
 type Result struct {
 	Mix              string  `json:"mix"`
