@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -32,12 +33,15 @@ func (r *run) injectFault() {
 	}
 	name := chooseOne("kill", "reboot", "stop", "pause", "partition", "outbound partition", "inbound partition",
 		"slow node", "old disk", "old disk", "kill all", "overload")
+	if r.images != nil && rand.IntN(4) == 0 {
+		name = chooseOne("reboot", "kill all")
+	}
 	r.logEvent("fault: "+name, index)
 	switch name {
 	case "kill":
 		r.checkSteps(c.Kill(index), waitForDowntime(), r.restartNode(index))
 	case "reboot":
-		r.checkSteps(c.Kill(index), c.RemoveRollbackDetector(index), waitForDowntime(), r.restartNode(index))
+		r.checkSteps(r.cutPower(index), waitForDowntime(), r.restartNode(index))
 	case "stop":
 		r.checkSteps(c.Stop(index), waitForDowntime(), r.restartNode(index))
 	case "pause":
@@ -53,6 +57,7 @@ func (r *run) injectFault() {
 	case "old disk":
 		r.checkSteps(c.Kill(oldDiskIndex), r.swapDisk(), r.restartNode(oldDiskIndex))
 	case "kill all":
+		runParallel(len(r.images), func(index int) { r.checkSteps(r.cutPower(index)) })
 		runParallel(nodeCount, func(index int) { r.checkSteps(r.restartNode(index)) })
 	case "overload":
 		r.sendOverload()
@@ -72,7 +77,13 @@ func (r *run) sendOverload() {
 
 // swapDisk copies the disk at first. From then on the node alternates between two disks that diverge.
 func (r *run) swapDisk() error {
-	path := r.cluster.NodeDirectory(oldDiskIndex)
+	path, err := filepath.EvalSymlinks(r.cluster.NodeDirectory(oldDiskIndex))
+	if err != nil {
+		return err
+	}
+	if r.images != nil {
+		defer func() { r.checkSteps(r.images[oldDiskIndex].runScript(`sync -f "$0"`)) }()
+	}
 	if _, err := os.Stat(path + ".copy"); err != nil {
 		return exec.Command("cp", "-a", path, path+".copy").Run()
 	}

@@ -46,7 +46,7 @@ func (r *run) beginOutage(index int) (repair func() error) {
 	case "kill":
 		r.checkSteps(c.Kill(index))
 	case "reboot":
-		if r.checkSteps(c.Kill(index), c.RemoveRollbackDetector(index)); index == oldDiskIndex {
+		if r.checkSteps(r.cutPower(index)); index == oldDiskIndex {
 			r.checkSteps(r.swapDisk())
 		}
 	}
