@@ -6,4 +6,6 @@
 // checker replays them without a search, and can check millions of operations.
 //
 //	go test ./test/replay -v -timeout 0 -duration 2m
+//
+// As root, -power-loss makes each reboot discard the node's unsynced writes.
 package replay
