@@ -113,15 +113,18 @@ func (o *owner) reportf(format string, arguments ...any) {
 	o.t.Errorf("owner %d, call from %v to %v: %s", o.index, o.callStart, getTime(), fmt.Sprintf(format, arguments...))
 }
 
-// call repeats send while it is rejected. It returns nil if that ends as applied.
-func (o *owner) call(name string, send func(context.Context, *client.Client) error) *client.ConflictError {
+// call repeats send while it is rejected. It returns the record of a conflict, or nil.
+func (o *owner) call(name string, send func(context.Context, *client.Client) error) *client.Record {
 	ctx, cancel := context.WithTimeout(o.t.Context(), ownerTimeout)
 	defer cancel()
 	for o.callName, o.callStart = name, getTime(); ; time.Sleep(50 * time.Millisecond) {
 		err := send(ctx, chooseOne(o.clients...))
-		if failure, isConflict := errors.AsType[*client.ConflictError](err); isConflict || err == nil {
+		if failure, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
 			o.callCounts[name]++
-			return failure
+			return &failure.Current
+		} else if err == nil {
+			o.callCounts[name]++
+			return nil
 		} else if failure, isRejected := errors.AsType[*client.RejectedError](err); !isRejected || failure.Reason == client.ReasonInvalid || ctx.Err() != nil {
 			o.reportf("%s: %v", name, err)
 			return nil
@@ -172,13 +175,13 @@ func (o *owner) writeKeys(partitionCount int) {
 		operations, values[key] = append(operations, operation), value
 	}
 	var result client.Result
-	failure := o.call(fmt.Sprint("write of ", partitionCount), func(ctx context.Context, kv *client.Client) (err error) {
+	current := o.call(fmt.Sprint("write of ", partitionCount), func(ctx context.Context, kv *client.Client) (err error) {
 		result, err = kv.Txn(ctx, operations)
 		return err
 	})
-	if failure != nil {
-		if expected, fails := failingKeys[failure.Current.Key]; !fails || expected != newSlotState(failure.Current) {
-			o.reportf("conflict with %s %v, expected one of %v", failure.Current.Key, newSlotState(failure.Current), failingKeys)
+	if current != nil {
+		if expected, fails := failingKeys[current.Key]; !fails || expected != newSlotState(*current) {
+			o.reportf("conflict with %s %v, expected one of %v", current.Key, newSlotState(*current), failingKeys)
 		}
 		return
 	} else if len(failingKeys) > 0 {
@@ -201,7 +204,7 @@ func (o *owner) writeKeys(partitionCount int) {
 func (o *owner) holdUntilExpiry() {
 	key, ttl := ownedKey{rand.IntN(ownedPartitionCount), 1 + rand.IntN(slotCount-1)}, time.Duration(chooseOne(1, 30, 300))*time.Millisecond
 	var version uint64
-	put := func(value string, option client.Option) *client.ConflictError {
+	put := func(value string, option client.Option) *client.Record {
 		return o.call("hold", func(ctx context.Context, kv *client.Client) (err error) {
 			version, err = kv.Put(ctx, o.formatKey(key), []byte(value), option)
 			return err
@@ -211,9 +214,9 @@ func (o *owner) holdUntilExpiry() {
 	held, earliestExpiry := slotState{version, "held"}, o.callStart+ttl
 	o.setState(key, held)
 	o.logTransitions()
-	for failure := put("sold", client.IfAbsent()); failure != nil && !o.t.Failed(); failure = put("sold", client.IfAbsent()) {
-		if newSlotState(failure.Current) != held || o.callStart > earliestExpiry+ownerTimeout {
-			o.reportf("conflict with %v, expected the hold %v until %v", newSlotState(failure.Current), held, earliestExpiry)
+	for current := put("sold", client.IfAbsent()); current != nil && !o.t.Failed(); current = put("sold", client.IfAbsent()) {
+		if newSlotState(*current) != held || o.callStart > earliestExpiry+ownerTimeout {
+			o.reportf("conflict with %v, expected the hold %v until %v", newSlotState(*current), held, earliestExpiry)
 		}
 		time.Sleep(rand.N(ttl))
 	}
