@@ -58,11 +58,11 @@ func TestAdviceFollowsSurge(t *testing.T) {
 		}
 		return m.GetAdvice()
 	}
-	require.Equal(t, Advice{MinDirectRate: 10}, runLoad(320, 2000, time.Second))
+	require.Equal(t, Advice{MinDirectRate: 5}, runLoad(320, 2000, time.Second))
 	require.Nil(t, m.GetRelayAdvice())
-	require.Equal(t, Advice{MinDirectRate: 250, LeaderRate: 64_000}, runLoad(8000, 64_000, sampleInterval))
+	require.Equal(t, Advice{MinDirectRate: 125, LeaderRate: 64_000}, runLoad(8000, 64_000, sampleInterval))
 	require.Len(t, m.GetRelayAdvice().Relays, 7)
 	require.EqualValues(t, batchingRate, runLoad(300_000, 64_000, sampleInterval).MinDirectRate)
-	require.Equal(t, Advice{MinDirectRate: 10}, runLoad(320, 2000, 10*time.Second))
+	require.Equal(t, Advice{MinDirectRate: 5}, runLoad(320, 2000, 10*time.Second))
 	require.Same(t, directAdvice, m.GetRelayAdvice())
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A client at batchingRate fills its frames about as well as a gateway does.
-	batchingRate = 2000
+	// A client at batchingRate has as many requests in a round as a gateway has in a frame, so the hop would only add packets.
+	batchingRate = 500
 	// A rate rises within one sampleInterval, and falls with the time constant decayTime.
 	sampleInterval = 100 * time.Millisecond
 	decayTime      = time.Second
@@ -70,7 +70,7 @@ func (r *rate) takeSample(interval time.Duration) float64 {
 
 // NewMeter returns the Meter of the node self. listNodes returns the cluster's nodes in order of ID.
 func NewMeter(config Config, self ids.NodeID, listNodes func() []*pb.Node) *Meter {
-	config.MaxDirectClients, config.SurgeRate = cmp.Or(config.MaxDirectClients, 256), cmp.Or(config.SurgeRate, 4000)
+	config.MaxDirectClients, config.SurgeRate = cmp.Or(config.MaxDirectClients, 512), cmp.Or(config.SurgeRate, 4000)
 	m := &Meter{config: config, self: self, listNodes: listNodes}
 	m.nodes.Store(new([]*pb.Node))
 	m.advice.Store(&Advice{})
