@@ -72,6 +72,9 @@ func (n *Node) scheduleTick(interval time.Duration) {
 func (n *Node) tickReplicas(interval time.Duration) {
 	n.membership.sendDuePings()
 	n.shared.Peers.Tick(interval)
+	if pacer := n.options.Pacer; pacer != nil {
+		pacer.RecordQueueingDelay(n.shared.Peers.GetQueueingDelay())
+	}
 	n.gateway.Tick()
 	n.fragmentSender.Tick()
 	n.fragmentReceiver.RemoveExpired(n.shared.Runtime.Elapsed())

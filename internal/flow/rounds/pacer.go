@@ -18,6 +18,11 @@ const (
 	// With crowdedShardCount busy shards for each core, requests seldom meet by themselves, and each costs its own entry, sync and frames.
 	// From crowdedRate a second for each core, those take a quarter of the CPU, so the node takes maxInterval.
 	crowdedShardCount, crowdedRate = 5, 200
+	// Where packets queue, the interval grows to queueingFactor times their delay, up to maxCongestedInterval.
+	// A hold meets that delay three times, and longer rounds shorten it.
+	queueingFactor, maxCongestedInterval = 4, 2 * maxInterval
+	// The average queueing delay spans about queueingSampleCount samples, so that one stall lengthens no round.
+	queueingSampleCount = 32
 
 	// batchPhase is the share of an interval that a gateway has to read its clients and reach the leaders.
 	batchPhase = 0.375
@@ -63,6 +68,8 @@ type Pacer struct {
 	// checkedRate is the highest rate since just before the last check or trial. checkStart is zero unless a check is running.
 	checkedRate float64
 	checkStart  time.Time
+	// queueingDelay is a moving average.
+	queueingDelay time.Duration
 
 	windowStart               time.Time
 	requestCount, sampleCount int
@@ -91,6 +98,13 @@ func (p *Pacer) RecordProbe(earlyBytes, lateBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.earlyBytes, p.lateBytes = p.earlyBytes+earlyBytes, p.lateBytes+lateBytes
+}
+
+// RecordQueueingDelay takes how long the node's pings wait for a link or a core. The caller runs it at each tick.
+func (p *Pacer) RecordQueueingDelay(delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queueingDelay += (min(delay, 2*maxCongestedInterval/queueingFactor) - p.queueingDelay) / queueingSampleCount
 }
 
 // ScheduleRound returns the start of the next round, or zero if each request starts one
@@ -159,7 +173,7 @@ func (p *Pacer) updateInterval(now time.Time) {
 	}
 	rate := float64(p.requestCount) / age.Seconds()
 	p.isBusy = rate >= busyRate || p.isBusy && rate >= lightRate
-	target, isUnsteady := p.chooseInterval(rate), p.isUnsteady()
+	target, isUnsteady := p.extendInterval(p.chooseInterval(rate), rate), p.isUnsteady()
 	p.unpacedRate = 0
 	switch {
 	case isUnsteady && p.wasUnsteady:
@@ -195,6 +209,15 @@ func (p *Pacer) hasRateRisen(now time.Time) bool {
 func (p *Pacer) isUnsteady() bool {
 	totalBytes := p.earlyBytes + p.lateBytes
 	return 2*probeDivisor*p.lateBytes < totalBytes || probeDivisor*p.lateBytes > 2*totalBytes
+}
+
+// extendInterval returns interval, or a multiple of it if packets queue.
+func (p *Pacer) extendInterval(interval time.Duration, rate float64) time.Duration {
+	limit := min(queueingFactor*p.queueingDelay, maxCongestedInterval)
+	for interval > 0 && 2*interval <= limit && 2*rate*interval.Seconds() <= maxRoundRequests {
+		interval *= 2
+	}
+	return interval
 }
 
 // chooseInterval returns the interval for rate requests a second, if that rate does not depend on it.

@@ -100,6 +100,26 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 	}
 }
 
+func TestIntervalFollowsLastingQueueingDelay(t *testing.T) {
+	m := newLoadModel(4, 5)
+	runTicks := func(tickCount int, queueingDelay time.Duration) time.Duration {
+		const tickSteps = 1000
+		step := 0
+		m.runLoad(time.Duration(tickCount)*tickSteps*timeStep, func(int) int {
+			if step++; step%tickSteps == 0 {
+				m.RecordQueueingDelay(queueingDelay)
+			}
+			return step % 2 // 10,000 requests a second
+		})
+		return m.interval
+	}
+	require.Equal(t, 8*time.Millisecond, runTicks(40, 0))
+	require.Equal(t, 8*time.Millisecond, runTicks(8, time.Second), "a short stall")
+	require.Equal(t, maxInterval, runTicks(100, 5*time.Millisecond))
+	require.Equal(t, maxCongestedInterval, runTicks(100, 20*time.Millisecond))
+	require.Equal(t, 8*time.Millisecond, runTicks(100, 0))
+}
+
 func TestBlockingCallersKeepMostOfTheirThroughput(t *testing.T) {
 	for _, callerCount := range []int{1, 4, 16, 64} {
 		for _, latency := range []time.Duration{300 * time.Microsecond, time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond} {
