@@ -56,6 +56,18 @@ func TestBatchQueueGroupsWaitingTasks(t *testing.T) {
 	})
 }
 
+func TestQueueCountsOnlyTheTimeOfItsTasksAsBusy(t *testing.T) {
+	runWithSystem(t, func(t *testing.T, system *System) {
+		queue, busyDurations := NewQueue(system), make(chan time.Duration)
+		for range 2 {
+			queue.Post(func() { time.Sleep(time.Second) })
+			time.Sleep(time.Minute)
+		}
+		queue.Post(func() { busyDurations <- queue.GetBusyDuration() })
+		require.Equal(t, 2*time.Second, <-busyDurations)
+	})
+}
+
 func TestAfterRunsOnTimeUnlessCanceled(t *testing.T) {
 	runWithSystem(t, func(t *testing.T, system *System) {
 		start := system.Now()

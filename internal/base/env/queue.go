@@ -1,6 +1,9 @@
 package env
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // Queue runs tasks one at a time, in the order posted. State that only one
 // Queue's tasks touch needs no lock. An empty Queue holds no goroutine.
@@ -8,6 +11,8 @@ type Queue struct {
 	runtime    Runtime
 	afterBatch func()
 	drainTask  func() // q.drain, bound once to avoid an allocation per wake-up
+	// busyDuration belongs to the queue's tasks.
+	busyDuration time.Duration
 
 	mu      sync.Mutex
 	tasks   []func()
@@ -38,7 +43,11 @@ func (q *Queue) Post(task func()) {
 	}
 }
 
+// GetBusyDuration returns how long the finished batches have taken in all. Only the queue's tasks may call it.
+func (q *Queue) GetBusyDuration() time.Duration { return q.busyDuration }
+
 func (q *Queue) drain() {
+	start := q.runtime.Elapsed()
 	q.mu.Lock()
 	for len(q.tasks) > 0 {
 		batch := q.tasks
@@ -49,6 +58,8 @@ func (q *Queue) drain() {
 		}
 		q.afterBatch()
 		clear(batch)
+		end := q.runtime.Elapsed()
+		q.busyDuration, start = q.busyDuration+end-start, end
 		q.mu.Lock()
 		q.spare = batch
 	}

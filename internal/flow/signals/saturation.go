@@ -85,7 +85,9 @@ type ShardSample struct {
 	// ReadWait and WriteWait are the shortest waits of the oldest queued request since
 	// the last sample. They are zero unless the queue never emptied.
 	ReadWait, WriteWait time.Duration
-	Node                Resources
+	// StepUtilization is the fraction of the time since the last sample in which the ordered step ran.
+	StepUtilization float64
+	Node            Resources
 }
 
 // ShardDetector finds the resource that limits one shard.
@@ -110,8 +112,10 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	isOutOfCores := d.unmetCount >= samplesPerSecond/2 && sample.Node.CPUUtilization >= minContendedUtilization
 	hasUnmetDemand := d.unmetCount > int(LoadWindow/SampleInterval)+1
 	stepWait := time.Duration(sample.Load.OrderedStepWaitSeconds * float64(time.Second))
-	isStepBound := d.step.addSample(isBacklogged && stepWait >= MaxWait && sample.Node.RunQueueDelay < MaxWait &&
-		sample.Node.CoreUtilization < fullUtilization, samplesPerSecond)
+	hasSpareCores := sample.Node.RunQueueDelay < MaxWait && sample.Node.CoreUtilization < fullUtilization
+	// Credits and the coordinators' windows keep the step's queue short too.
+	isStepFull := d.unmetCount >= samplesPerSecond/2 && sample.StepUtilization >= minContendedUtilization && hasSpareCores
+	isStepBound := d.step.addSample(isBacklogged && stepWait >= MaxWait && hasSpareCores, samplesPerSecond) || isStepFull
 	isReadBound := d.reads.addSample(isBacklogged && sample.ReadWait >= MaxWait, samplesPerSecond)
 	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, samplesPerSecond) || hasUnmetDemand
 	switch {

@@ -73,19 +73,33 @@ func TestShardNamesTheResourceThatLimitsIt(t *testing.T) {
 func TestUnmetDemandIsSaturationWithoutAQueue(t *testing.T) {
 	unmet := &pb.ShardLoad{WritesPerSecond: 5000, ArrivalsPerSecond: 6000}
 	for expected, test := range map[pb.Resource]struct {
-		node        Resources
-		sampleCount int
+		node            Resources
+		stepUtilization float64
+		sampleCount     int
 	}{
-		pb.Resource_RESOURCE_CPU: {Resources{CPUUtilization: 0.8, CoreUtilization: 0.85}, 2},
+		pb.Resource_RESOURCE_CPU:          {Resources{CPUUtilization: 0.8, CoreUtilization: 0.85}, 0.9, 2},
+		pb.Resource_RESOURCE_ORDERED_STEP: {Resources{CPUUtilization: 0.3}, 0.9, 2},
 		// These outlast the readings of one stall.
-		pb.Resource_RESOURCE_DISK:    {Resources{CPUUtilization: 0.3, DiskWait: time.Second}, 6},
-		pb.Resource_RESOURCE_NETWORK: {Resources{CPUUtilization: 0.3}, 6},
+		pb.Resource_RESOURCE_DISK:    {Resources{CPUUtilization: 0.3, DiskWait: time.Second}, 0.3, 6},
+		pb.Resource_RESOURCE_NETWORK: {Resources{CPUUtilization: 0.3}, 0.3, 6},
 	} {
 		var detector ShardDetector
+		sample := ShardSample{Load: unmet, StepUtilization: test.stepUtilization, Node: test.node}
 		for range test.sampleCount - 1 {
-			require.Zero(t, detector.AddSample(ShardSample{Load: unmet, Node: test.node}), expected)
+			require.Zero(t, detector.AddSample(sample), expected)
 		}
-		require.Equal(t, expected, detector.AddSample(ShardSample{Load: unmet, Node: test.node}))
-		require.Zero(t, detector.AddSample(ShardSample{Load: &pb.ShardLoad{WritesPerSecond: 6000, ArrivalsPerSecond: 6000}, Node: test.node}))
+		require.Equal(t, expected, detector.AddSample(sample))
+		sample.Load = &pb.ShardLoad{WritesPerSecond: 6000, ArrivalsPerSecond: 6000}
+		require.Zero(t, detector.AddSample(sample))
+	}
+}
+
+func TestStepThatWaitsForACoreIsNotSaturated(t *testing.T) {
+	var detector ShardDetector
+	for range samplesPerSecond {
+		require.Zero(t, detector.AddSample(ShardSample{
+			Load: &pb.ShardLoad{WritesPerSecond: 5000, ArrivalsPerSecond: 6000}, StepUtilization: 1,
+			Node: Resources{CPUUtilization: 0.2, CoreUtilization: 1, RunQueueDelay: maxRunQueueDelay},
+		}))
 	}
 }

@@ -45,10 +45,12 @@ type loadWindow struct {
 	withheldCount                            int
 	tickCount                                int
 	totalStepWait, minReadWait, minWriteWait time.Duration
+	// startBusyDuration is the Raft queue's GetBusyDuration at start.
+	startBusyDuration time.Duration
 }
 
-func newLoadWindow(start time.Duration) loadWindow {
-	return loadWindow{start: start, minReadWait: math.MaxInt64, minWriteWait: math.MaxInt64}
+func newLoadWindow(l *leader, start time.Duration) loadWindow {
+	return loadWindow{start: start, startBusyDuration: l.replica.queue.GetBusyDuration(), minReadWait: math.MaxInt64, minWriteWait: math.MaxInt64}
 }
 
 func (w *loadWindow) getDemandRate() float64 {
@@ -74,7 +76,7 @@ type loadMonitor struct {
 }
 
 func newLoadMonitor(l *leader) loadMonitor {
-	return loadMonitor{leader: l, sampler: splitkeys.NewSampler(l.shared.Runtime), window: newLoadWindow(l.start)}
+	return loadMonitor{leader: l, sampler: splitkeys.NewSampler(l.shared.Runtime), window: newLoadWindow(l, l.start)}
 }
 
 func (m *loadMonitor) countArrival(call Call, cost int) {
@@ -166,7 +168,7 @@ func (m *loadMonitor) hasSurgeBegun() bool {
 
 func (m *loadMonitor) endWindow(duration time.Duration) {
 	l, w, seconds := m.leader, m.window, duration.Seconds()
-	m.window = newLoadWindow(l.now)
+	m.window = newLoadWindow(l, l.now)
 	if w.scanCount > 0 {
 		m.meanScanBytes = w.scanBytes / w.scanCount
 	}
@@ -186,6 +188,7 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
 		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: resources,
+		StepUtilization: (m.window.startBusyDuration - w.startBusyDuration).Seconds() / seconds,
 	})
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
 	l.replica.publishStatus()
