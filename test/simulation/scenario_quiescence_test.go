@@ -92,3 +92,19 @@ func TestLeaderWithAStuckQueueIsReplacedThoughItsNodeIsLive(t *testing.T) {
 		isStuck = false
 	})
 }
+
+// A follower learns of a crash on its own connection to the leader, and reads the leader's messages from another.
+func TestLastAppendOfKilledLeaderDoesNotDelayAnElection(t *testing.T) {
+	runScenarios(t, nameVariants("follower", "other"), func(s *scenario, lateRole string) {
+		receiver := map[string]*Machine{"follower": s.follower, "other": s.other}[lateRole]
+		term, held := s.FindRoute(leftKey).Term, s.Network.Hold(matchShards(uint64(s.parentID)).to(receiver).ofType(raftpb.MsgApp))
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", 0))
+		s.NotEmpty(held.Packets)
+		s.leader.Kill()
+		start := s.Elapsed()
+		s.RunFor(3 * maxLinkDelay)
+		held.Release()
+		s.WaitUntil("a follower leads", func() bool { return s.FindRoute(leftKey).Term > term })
+		s.Less(s.Elapsed()-start, 150*time.Millisecond)
+	}, withUniformDisks)
+}

@@ -17,6 +17,8 @@ const TickInterval = 50 * time.Millisecond
 const (
 	// candidateStagger separates candidates that would all campaign at once.
 	candidateStagger = 30 * time.Millisecond
+	// lastMessageDelay bounds how long after the notice of its failure a node's last message is read.
+	lastMessageDelay = 10 * time.Millisecond
 	// appointmentTimeout lets a child's named leader start late. An election
 	// would leave its first writes in doubt.
 	appointmentTimeout = 200 * time.Millisecond
@@ -216,10 +218,22 @@ func (e *electionDriver) suspectLeader(isLive bool) {
 	if isLive {
 		return
 	}
-	term, rank := r.group.term, e.getRank(r.group.leaderID)
+	term, rank, node := r.group.term, e.getRank(r.group.leaderID), r.group.findNode(r.group.leaderID)
 	r.group.raft.ForgetLeader()
 	// The second round covers a voter that learned of the failure later.
-	for _, delay := range []time.Duration{candidateStagger / 3, 5 * candidateStagger} {
-		e.campaignAfter(delay+candidateStagger*time.Duration(rank), func() bool { return r.group.term == term })
+	for _, delay := range []time.Duration{lastMessageDelay, 5 * candidateStagger} {
+		delay += candidateStagger * time.Duration(rank)
+		r.shared.Runtime.After(delay, func() {
+			r.post(func() {
+				if r.group.processReady(); r.group.term != term {
+					return
+				}
+				// The leader's last messages use another connection than the one that broke, and may have renewed its lease.
+				if r.group.leaderID == 0 || r.shared.Peers.IsDown(node) && r.shared.Peers.GetSilence(node) >= delay-lastMessageDelay {
+					r.group.raft.ForgetLeader()
+					e.campaign()
+				}
+			})
+		})
 	}
 }
