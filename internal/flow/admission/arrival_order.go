@@ -6,17 +6,16 @@ import (
 	"sort"
 )
 
-// mergeByArrival adds items to queue, which is and stays in order of arrival. It moves only the part of queue that arrived after an item.
-func mergeByArrival[T Item](queue, items []T) []T {
-	compareArrivals := func(a, b T) int { return cmp.Compare(a.GetDeadline().Arrival, b.GetDeadline().Arrival) }
-	end := len(queue)
-	if queue = append(queue, items...); slices.IsSortedFunc(queue[max(end-1, 0):], compareArrivals) {
-		return queue
+// mergeByArrival sorts queue, whose first sortedCount entries are in order of arrival. Of those, it moves only the ones that arrived after another entry.
+func mergeByArrival[T Item](queue []senderEntry[T], sortedCount int) {
+	compareArrivals := func(a, b senderEntry[T]) int { return cmp.Compare(a.arrival, b.arrival) }
+	if slices.IsSortedFunc(queue[max(sortedCount-1, 0):], compareArrivals) {
+		return
 	}
-	for index, item := range slices.Backward(slices.SortedStableFunc(slices.Values(items), compareArrivals)) {
-		start := sort.Search(end, func(queueIndex int) bool { return compareArrivals(queue[queueIndex], item) > 0 })
+	end := sortedCount
+	for index, added := range slices.Backward(slices.SortedStableFunc(slices.Values(queue[end:]), compareArrivals)) {
+		start := sort.Search(end, func(queueIndex int) bool { return queue[queueIndex].arrival > added.arrival })
 		copy(queue[start+index+1:], queue[start:end])
-		queue[start+index], end = item, start
+		queue[start+index], end = added, start
 	}
-	return queue
 }

@@ -23,12 +23,20 @@ type SenderQueue[T Item] struct {
 	// MaxWait bounds the wait of a request with any timeout.
 	MaxWait time.Duration
 
-	items   []T
+	entries []senderEntry[T]
 	account *budget.Account
 	backlog Backlog
 	// sentCount requests have been sent since periodStart. peakSentCount is its decaying maximum.
 	sentCount, peakSentCount int
 	periodStart              time.Duration
+}
+
+// senderEntry repeats what the scans of a queue read, so that they miss the CPU's cache for no item.
+type senderEntry[T Item] struct {
+	item             T
+	arrival, timeout time.Duration
+	memoryBytes      int32
+	isReplaced       bool
 }
 
 // Refusal is a request that has left a SenderQueue unsent.
@@ -43,12 +51,12 @@ func NewSenderQueue[T Item](pool *budget.Pool) *SenderQueue[T] {
 }
 
 // Len returns the number of requests.
-func (q *SenderQueue[T]) Len() int { return len(q.items) }
+func (q *SenderQueue[T]) Len() int { return len(q.entries) }
 
 // Push adds items, which are in order of arrival, or refuses them for lack of memory.
 // Those that were sent back, or whose forward was lost, may be older than the queue.
 func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[T]) {
-	if len(q.items) == 0 {
+	if len(q.entries) == 0 {
 		q.backlog.RecordDelay(0, now)
 	}
 	if !q.account.HasRoom(0) {
@@ -58,74 +66,83 @@ func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[
 		}
 		return refusals
 	}
+	previousCount, byteCount := len(q.entries), 0
 	for _, item := range items {
-		q.account.Add(item.GetSize() + RequestOverheadBytes)
+		deadline, memoryBytes := item.GetDeadline(), item.GetSize()+RequestOverheadBytes
+		q.entries = append(q.entries, senderEntry[T]{item: item, arrival: deadline.Arrival, timeout: deadline.Timeout, memoryBytes: int32(memoryBytes)})
+		byteCount += memoryBytes
 	}
-	q.items = mergeByArrival(q.items, items)
+	q.account.Add(byteCount)
+	mergeByArrival(q.entries, previousCount)
 	return nil
 }
 
 // PopWhile removes the oldest requests up to the first that fails predicate. It passes over those that have waited too long.
 func (q *SenderQueue[T]) PopWhile(predicate func(T) bool, now time.Duration) (items []T, refusals []Refusal[T]) {
-	if len(q.items) > 0 {
-		q.backlog.RecordDelay(now-q.items[0].GetDeadline().Arrival, now)
+	if len(q.entries) > 0 {
+		q.backlog.RecordDelay(now-q.entries[0].arrival, now)
 	}
 	if now-q.periodStart >= sendPeriod {
 		q.periodStart, q.sentCount, q.peakSentCount = now, 0, q.peakSentCount/8*7
 	}
-	for index, item := range q.items {
-		if failure := q.checkWait(item.GetDeadline(), now); failure != nil {
+	for index, next := range q.entries {
+		item := next.item
+		if failure := q.checkWait(next, now); failure != nil {
 			refusals = append(refusals, Refusal[T]{item, failure})
 		} else if predicate(item) {
 			items, q.sentCount = append(items, item), q.sentCount+1
 			q.peakSentCount = max(q.peakSentCount, q.sentCount)
-		} else if len(q.items)-index > max(q.peakSentCount, minKeptCount) && cmp.Or(item.GetDeadline().Timeout, unstatedTimeout) <= q.GetRefusedTimeout(now) {
+		} else if len(q.entries)-index > max(q.peakSentCount, minKeptCount) && cmp.Or(next.timeout, unstatedTimeout) <= q.GetRefusedTimeout(now) {
 			refusals = append(refusals, Refusal[T]{item, OverloadedFailure})
 			q.RecordRefusal(now)
 		} else {
 			break
 		}
-		q.releaseMemory(item)
+		q.account.Add(-int(next.memoryBytes))
 	}
 	count := len(items) + len(refusals)
-	clear(q.items[:count])
-	q.items = q.items[count:]
+	clear(q.entries[:count])
+	q.entries = q.entries[count:]
 	return items, refusals
 }
 
 // RemoveLate removes the requests that have waited too long, wherever they are.
 func (q *SenderQueue[T]) RemoveLate(now time.Duration) (refusals []Refusal[T]) {
 	_, refusals = q.PopWhile(func(T) bool { return false }, now)
-	q.items = slices.DeleteFunc(q.items, func(item T) bool {
-		failure := q.checkWait(item.GetDeadline(), now)
+	q.entries = slices.DeleteFunc(q.entries, func(next senderEntry[T]) bool {
+		failure := q.checkWait(next, now)
 		if failure != nil {
-			refusals = append(refusals, Refusal[T]{item, failure})
-			q.releaseMemory(item)
+			refusals = append(refusals, Refusal[T]{next.item, failure})
+			q.account.Add(-int(next.memoryBytes))
 		}
 		return failure != nil
 	})
 	return refusals
 }
 
-// ReplaceOlder applies replace to the requests that arrived before cutoff.
+// ReplaceOlder applies replace, once, to each request that arrived before cutoff.
 func (q *SenderQueue[T]) ReplaceOlder(cutoff time.Duration, replace func(T) T) {
-	for index := 0; index < len(q.items) && q.items[index].GetDeadline().Arrival < cutoff; index++ {
-		q.items[index] = replace(q.items[index])
+	for index := 0; index < len(q.entries) && q.entries[index].arrival < cutoff; index++ {
+		if next := &q.entries[index]; !next.isReplaced {
+			next.item, next.isReplaced = replace(next.item), true
+		}
 	}
 }
 
 // RemoveAll empties the queue.
-func (q *SenderQueue[T]) RemoveAll() (items []T) {
-	items, q.items = q.items, nil
+func (q *SenderQueue[T]) RemoveAll() []T {
+	items := make([]T, len(q.entries))
+	for index := range q.entries {
+		items[index] = q.entries[index].item
+	}
+	q.entries = nil
 	q.account.Set(0)
 	return items
 }
 
-func (q *SenderQueue[T]) releaseMemory(item T) { q.account.Add(-item.GetSize() - RequestOverheadBytes) }
-
-func (q *SenderQueue[T]) checkWait(deadline Deadline, now time.Duration) *pb.Failure {
-	maxWait := min(cmp.Or(deadline.Timeout/2, MaxWait), q.MaxWait)
-	return q.backlog.CheckWait(now-deadline.Arrival, maxWait, cmp.Or(deadline.Timeout, unstatedTimeout), now)
+func (q *SenderQueue[T]) checkWait(next senderEntry[T], now time.Duration) *pb.Failure {
+	maxWait := min(cmp.Or(next.timeout/2, MaxWait), q.MaxWait)
+	return q.backlog.CheckWait(now-next.arrival, maxWait, cmp.Or(next.timeout, unstatedTimeout), now)
 }
 
 // GetRefusedTimeout returns the longest timeout that the queue is refusing as an overload, or zero.

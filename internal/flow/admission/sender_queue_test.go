@@ -92,3 +92,31 @@ func TestSenderQueueReleasesItsMemory(t *testing.T) {
 	m.queue.RemoveLate(m.now + time.Minute)
 	require.Zero(t, m.queue.Len()+m.queue.account.GetUsedBytes())
 }
+
+// countedRequest counts the reads of its memory.
+type countedRequest struct{ readCount *int }
+
+func (r countedRequest) GetDeadline() Deadline {
+	*r.readCount++
+	return Deadline{Timeout: 10 * time.Second}
+}
+
+func (r countedRequest) GetSize() int {
+	*r.readCount++
+	return 0
+}
+
+func TestScansOfBacklogReadNoRequest(t *testing.T) {
+	queue, readCount, replacedCount := NewSenderQueue[countedRequest](budget.NewPool(1<<30)), 0, 0
+	queue.Push([]countedRequest{{&readCount}, {&readCount}, {&readCount}}, 0)
+	readCount = 0
+	for now := time.Second; now < 4*time.Second; now += time.Second {
+		require.Empty(t, queue.RemoveLate(now))
+		queue.ReplaceOlder(now, func(request countedRequest) countedRequest {
+			replacedCount++
+			return request
+		})
+	}
+	require.Zero(t, readCount)
+	require.Equal(t, 3, replacedCount)
+}
