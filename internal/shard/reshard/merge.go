@@ -20,6 +20,10 @@ import (
 // members and excludes other splits and merges, so that parent can always follow. It serves until it does,
 // and so no parent ever freezes and reopens. The child exists only once both have frozen.
 //
+// A node is ready once it has applied both Begins, has flushed what preceded them, and holds little of each parent
+// in memory. The child has the higher log time and version counter, and the union of the parents' retry results,
+// locks, decisions and fences. A node that lacks a parent, or whose build fails, gets a snapshot.
+//
 // An abort raises the generation. Any newer route of the left parent's keys so proves the abort to
 // a parent that has not frozen, however often those keys have since split or moved.
 
