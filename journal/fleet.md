@@ -67,3 +67,20 @@ At 45749a1e, one run of each. The floor, at 60,000/s alone, had a median of 17 t
 ## Packets, and a few hundred machines
 
 Two questions. Which of two changes to the rounds lowers the packets and CPU of the fleet's base load? That needs the fleet, for 20 s a variant. And what breaks first with 10,000 shards on one-core machines at 500 writes/s each, with on-sales that split and the loss of the system leader's zone? 240 machines are the fewest that give a node's directory, reports and peers a realistic load; each then has 125 replicas, four times its share among 1,000.
+
+**The fleet's base load,** one run of 20 s each, with TLS: 100 us and 3.8 packets a write; 90 and 3.8 with one flush a round; 88 and 3.4 with longer rounds; 80 and 3.3 with both. The host counts each packet about 3.5 times, on its way through the tunnel's three devices.
+
+**240 machines,** at 519a427d. `cluster init` took 5 s. At 120,000 writes/s a node used 0.33 of its core, and its machine 0.6, with 0.12 stolen.
+
+| Step | Failed or unknown | Worst second |
+|---|---|---|
+| Eight on-sales of 5,000/s, from 100 clients each | 51,387 of the sales' requests, in three of the sales; 15 of 5.4 million others | 10 s |
+| The loss of a zone, without on-sales | 16 of 13.2 million | 5.7 s |
+
+- A sale's three nodes had no headroom. Its clients have different home gateways, so nothing batches their requests, and each costs the leader two packets. On a saturated source, the move of a child of 1 MB took 5 to 12 s.
+- 75 nodes called themselves slow at some time, and each handed over 42 leaderships: 4,400 changes in a minute, with those of balance.
+- A new client at 15,000/s had a p99 of 1 to 5 s in its first seconds, while one gateway of one core carried its load. The script now begins at a tenth of the rate.
+
+## Direct connections on the fleet
+
+The question: 80 to 90% of the background load took a gateway's hop, because its clients were just under the bound for direct connections. With a lower bound, and rounds that grow while packets queue, does the fleet have the headroom to lose a zone?

@@ -8,9 +8,10 @@ usage="usage: SPLITKV_ENDPOINTS=HOST:PORT,... START_TIME=UNIX_SECONDS $0 driver 
 
 : "${SPLITKV:=splitkv}" "${OUTPUT_DIRECTORY:=.}"
 # RATE is the total over all shards. Each of the first SALE_COUNT drivers adds one on-sale, which splits.
-: "${DRIVER_COUNT:=30}" "${RATE:=500000}" "${SALE_COUNT:=30}" "${SALE_RATE:=5000}" "${SALE_CLIENT_COUNT:=100}"
+: "${DRIVER_COUNT:=30}" "${RATE:=500000}" "${SALE_COUNT:=30}" "${SALE_RATE:=5000}" "${SALE_CLIENT_COUNT:=64}"
 # Seconds from START_TIME, before which the sales' preloads must have ended.
-: "${SURGE_AT:=10}" "${SPLIT_AT:=20}" "${DURATION:=120}"
+# Until FULL_RATE_AT, the load is a tenth of RATE: a new client sends through one gateway until it has dialed the leaders.
+: "${FULL_RATE_AT:=15}" "${SURGE_AT:=30}" "${SPLIT_AT:=35}" "${DURATION:=120}"
 
 run_driver() {
 	local index=$1 digits=0123456789abcdefghijklmnopqrstuvwxyz sale_process_id='' status=0
@@ -24,7 +25,8 @@ run_driver() {
 		sale_process_id=$!
 	fi
 	sleep $((START_TIME > EPOCHSECONDS ? START_TIME - EPOCHSECONDS : 0))
-	"$SPLITKV" bench spread --output json --rate $((RATE / DRIVER_COUNT)) --duration "${DURATION}s" \
+	"$SPLITKV" bench spread --output json --rate $((RATE / DRIVER_COUNT / 10)) --duration "${DURATION}s" \
+		--surge-rate $((RATE / DRIVER_COUNT)) --surge-at "${FULL_RATE_AT}s" --surge-duration $((DURATION - FULL_RATE_AT))s \
 		>"$OUTPUT_DIRECTORY/spread$index.json" 2>"$OUTPUT_DIRECTORY/spread$index.log" || status=$?
 	[[ -z $sale_process_id ]] || wait "$sale_process_id"
 	return $status
