@@ -24,13 +24,14 @@ const (
 	maxQueuedBatchCount = 16
 	// maxBatchAge bounds that in time too. A write that times out before it is queued ends as rejected, not unknown.
 	maxBatchAge = 25 * time.Millisecond
-	// While earlier requests are unanswered, new ones gather for up to maxBatchDelay or
+	// While earlier requests are unanswered, new ones gather for up to the batch delay or
 	// eagerBatchBytes, because a system call costs both ends more than several requests do.
-	// At a mean interval above maxBatchedInterval, a request would nearly always wait alone.
-	// maxBatchDelay divides no round of a node, which takes arrivals in one phase for blocking callers.
-	maxBatchDelay      = 2300 * time.Microsecond
-	eagerBatchBytes    = 32 << 10
-	maxBatchedInterval = 4 * maxBatchDelay
+	// At a mean interval above batchedIntervalFactor times that delay, a request would nearly always wait alone.
+	// minBatchDelay divides no round of a node, which takes arrivals in one phase for blocking callers.
+	// A node whose packets queue asks for a longer delay.
+	minBatchDelay, maxBatchDelay = 2300 * time.Microsecond, 10 * time.Millisecond
+	eagerBatchBytes              = 32 << 10
+	batchedIntervalFactor        = 4
 	// A batch above maxInlineBytes takes longer to write than a goroutine takes to start.
 	maxInlineBytes = 16 << 10
 )
@@ -78,6 +79,16 @@ type sender struct {
 	enqueuedAt      time.Duration
 	// meanInterval is a moving average of the time between two requests.
 	meanInterval time.Duration
+	// advisedDelay is the node's latest batch_delay_micros.
+	advisedDelay time.Duration
+}
+
+func (s *sender) getBatchDelay() time.Duration {
+	return min(max(s.advisedDelay, minBatchDelay), maxBatchDelay)
+}
+
+func (s *sender) getMaxBatchedInterval() time.Duration {
+	return batchedIntervalFactor * s.getBatchDelay()
 }
 
 // enqueueRequest encodes request, of about byteCount bytes, and does not retain it.
@@ -98,7 +109,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 	_, _ = request.MarshalToSizedBufferVT(batch.data) // Fills the last size bytes; these messages cannot fail to encode.
 	batch.requestCount++
 	// The cap lets a burst after an idle period be batched within a few requests.
-	s.meanInterval += (min(now-s.enqueuedAt, 4*maxBatchedInterval) - s.meanInterval) / 4
+	s.meanInterval += (min(now-s.enqueuedAt, 4*s.getMaxBatchedInterval()) - s.meanInterval) / 4
 	s.enqueuedAt = now
 	return s.claimSocket(now)
 }
@@ -107,7 +118,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 // it has waited here and in the sockets.
 func (s *sender) beginBatch(now time.Duration) {
 	batch, nodeTime := s.appendEmptyBatch(), s.nodeClock.Estimate(now)
-	s.dueTime = now.Truncate(maxBatchDelay) + maxBatchDelay
+	s.dueTime = now.Truncate(s.getBatchDelay()) + s.getBatchDelay()
 	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
 		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchClusterTimeField, protowire.VarintType), uint64(nodeTime))
 	}
@@ -143,6 +154,7 @@ func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mus
 	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
 	s.hybridTime.observeResponse(batch.HybridTimeMicros)
+	s.advisedDelay = time.Duration(batch.BatchDelayMicros) * time.Microsecond
 	s.unansweredCount -= len(batch.Responses)
 	return s.claimSocket(now)
 }
@@ -159,7 +171,7 @@ func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
 // more requests, it sets the timer instead.
 func (s *sender) checkDue(now time.Duration) bool {
 	if len(s.queue) != 1 || s.unansweredCount == 0 || now >= s.dueTime ||
-		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > maxBatchedInterval {
+		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > s.getMaxBatchedInterval() {
 		return len(s.queue) > 0
 	}
 	if !s.isTimerSet {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -39,6 +40,15 @@ func TestRequestsOfEverySizeSurviveLostConnections(t *testing.T) {
 			}
 			callers.Wait()
 		})
+	}
+}
+
+func TestSenderGathersForAdvisedDelayWithinLimits(t *testing.T) {
+	for advisedMicros, expected := range map[uint32]time.Duration{0: minBatchDelay, 9200: 9200 * time.Microsecond, math.MaxUint32: maxBatchDelay} {
+		var s sender
+		s.countResponses(&pb.ResponseBatch{BatchDelayMicros: advisedMicros}, 0)
+		s.beginBatch(0)
+		require.Equal(t, expected, s.dueTime, "batch_delay_micros %d", advisedMicros)
 	}
 }
 

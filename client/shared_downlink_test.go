@@ -57,13 +57,13 @@ func newStalledFixture(t *testing.T) *stalledFixture {
 	return f
 }
 
-// flushUntil waits for condition, and ends each maxBatchDelay, which the frozen clock would not.
+// flushUntil waits for condition, and ends each minBatchDelay, which the frozen clock would not.
 func (f *stalledFixture) flushUntil(condition func() bool) {
 	waitUntilLocked(f.t, f.testClient, func() bool {
 		for _, connection := range f.connections {
 			if connection != nil {
 				connection.sender.mutex.Lock()
-				connection.sender.dueTime -= maxBatchDelay
+				connection.sender.dueTime -= minBatchDelay
 				connection.sender.mutex.Unlock()
 			}
 		}

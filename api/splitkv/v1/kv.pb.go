@@ -3830,6 +3830,8 @@ type ResponseBatch struct {
 	// The requests a second that the node serves as a leader; zero if they are few.
 	// A client should prefer a gateway with a far lower rate.
 	LeaderRate uint32 `protobuf:"varint,41,opt,name=leader_rate,json=leaderRate,proto3" json:"leader_rate,omitempty"`
+	// Zero unless the node's packets queue. A client with unanswered requests should then gather new ones for this long.
+	BatchDelayMicros uint32 `protobuf:"varint,260,opt,name=batch_delay_micros,json=batchDelayMicros,proto3" json:"batch_delay_micros,omitempty"`
 	// Zero unless an archive runs.
 	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -3897,6 +3899,13 @@ func (x *ResponseBatch) GetMinDirectRate() uint32 {
 func (x *ResponseBatch) GetLeaderRate() uint32 {
 	if x != nil {
 		return x.LeaderRate
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetBatchDelayMicros() uint32 {
+	if x != nil {
+		return x.BatchDelayMicros
 	}
 	return 0
 }
@@ -4612,7 +4621,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x12-\n" +
-	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xa5\x02\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xd4\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
@@ -4620,6 +4629,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fmin_direct_rate\x18( \x01(\rR\rminDirectRate\x12\x1f\n" +
 	"\vleader_rate\x18) \x01(\rR\n" +
 	"leaderRate\x12-\n" +
+	"\x12batch_delay_micros\x18\x84\x02 \x01(\rR\x10batchDelayMicros\x12-\n" +
 	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xca\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +

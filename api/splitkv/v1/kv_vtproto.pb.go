@@ -1208,6 +1208,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.ClusterTimeUnconfirmed = m.ClusterTimeUnconfirmed
 	r.MinDirectRate = m.MinDirectRate
 	r.LeaderRate = m.LeaderRate
+	r.BatchDelayMicros = m.BatchDelayMicros
 	r.HybridTimeMicros = m.HybridTimeMicros
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
@@ -2941,6 +2942,9 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		return false
 	}
 	if this.HybridTimeMicros != that.HybridTimeMicros {
+		return false
+	}
+	if this.BatchDelayMicros != that.BatchDelayMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6141,6 +6145,13 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BatchDelayMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchDelayMicros))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HybridTimeMicros != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HybridTimeMicros))
@@ -7715,6 +7726,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.HybridTimeMicros != 0 {
 		n += 10
+	}
+	if m.BatchDelayMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BatchDelayMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15839,6 +15853,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchDelayMicros", wireType)
+			}
+			m.BatchDelayMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchDelayMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24517,6 +24550,25 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchDelayMicros", wireType)
+			}
+			m.BatchDelayMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchDelayMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

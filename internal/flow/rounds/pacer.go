@@ -3,6 +3,7 @@ package rounds
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -21,6 +22,9 @@ const (
 	// Where packets queue, the interval grows to queueingFactor times their delay, up to maxCongestedInterval.
 	// A hold meets that delay three times, and longer rounds shorten it.
 	queueingFactor, maxCongestedInterval = 4, 2 * maxInterval
+	// From a limit of maxInterval on, clients gather requests for clientDelayShare of the interval.
+	// That divides no round, and is short enough that each probe sees some of their frames.
+	clientDelayShare = 0.2875
 	// The average queueing delay spans about queueingSampleCount samples, so that one stall lengthens no round.
 	queueingSampleCount = 32
 
@@ -54,6 +58,8 @@ const (
 // One trial can miss that, so pacing also ends if the rate falls as it begins, or rises while rounds are shorter.
 type Pacer struct {
 	coreCount int
+	// clientDelay holds a time.Duration.
+	clientDelay atomic.Int64
 
 	mutex    sync.Mutex
 	interval time.Duration
@@ -106,6 +112,9 @@ func (p *Pacer) RecordQueueingDelay(delay time.Duration) {
 	defer p.mutex.Unlock()
 	p.queueingDelay += (min(delay, 2*maxCongestedInterval/queueingFactor) - p.queueingDelay) / queueingSampleCount
 }
+
+// GetClientDelay returns for how long clients should gather requests, or zero unless packets queue.
+func (p *Pacer) GetClientDelay() time.Duration { return time.Duration(p.clientDelay.Load()) }
 
 // ScheduleRound returns the start of the next round, or zero if each request starts one
 // at once. Unless probeTime is zero, the caller should call RecordProbe for that round.
@@ -186,6 +195,11 @@ func (p *Pacer) updateInterval(now time.Time) {
 	case target > 0 && wall/windowDuration%trialPeriod == 0: // All nodes try together, because their callers are the same.
 		p.interval, p.isTrial, p.trialStart, p.unpacedRate, p.checkedRate = target, true, now, rate, rate
 		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.interval*(probeDivisor-1)/probeDivisor)
+	}
+	if queueingFactor*p.queueingDelay < maxInterval || p.isTrial {
+		p.clientDelay.Store(0)
+	} else {
+		p.clientDelay.Store(int64(clientDelayShare * float64(p.interval)))
 	}
 	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
 	p.requestCount, p.sampleCount, p.earlyBytes, p.lateBytes = 0, 0, 0, 0

@@ -115,9 +115,12 @@ func TestIntervalFollowsLastingQueueingDelay(t *testing.T) {
 	}
 	require.Equal(t, 8*time.Millisecond, runTicks(40, 0))
 	require.Equal(t, 8*time.Millisecond, runTicks(8, time.Second), "a short stall")
+	require.Zero(t, m.GetClientDelay())
 	require.Equal(t, maxInterval, runTicks(100, 5*time.Millisecond))
 	require.Equal(t, maxCongestedInterval, runTicks(100, 20*time.Millisecond))
+	require.Equal(t, 9200*time.Microsecond, m.GetClientDelay())
 	require.Equal(t, 8*time.Millisecond, runTicks(100, 0))
+	require.Zero(t, m.GetClientDelay())
 }
 
 func TestBlockingCallersKeepMostOfTheirThroughput(t *testing.T) {

@@ -131,7 +131,8 @@ func New(options Options) *Server {
 	}
 	s.grpcReads.busyCallCount = int64(busyCallsPerCore * runtime.GOMAXPROCS(0))
 	s.connections = newConnectionSet(options.Budget, s.refusals)
-	s.loops = newFrameLoops(func() Node { return *s.node.Load() }, cmp.Or(options.Pacer, rounds.NewPacer(runtime.GOMAXPROCS(0))), options.Cork)
+	s.options.Pacer = cmp.Or(options.Pacer, rounds.NewPacer(runtime.GOMAXPROCS(0)))
+	s.loops = newFrameLoops(func() Node { return *s.node.Load() }, s.options.Pacer, options.Cork)
 	s.serveFrames = s.serveFramesBlocking
 	if eventloop.IsSupported {
 		s.serveFrames = s.serveFramesOnLoop

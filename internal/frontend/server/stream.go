@@ -195,6 +195,7 @@ func (s *stream) sendResponses() error {
 	batch.HybridTimeMicros = int64(s.node.GetHybridTime())
 	advice := s.node.FanIn().GetAdvice()
 	batch.MinDirectRate, batch.LeaderRate = advice.MinDirectRate, advice.LeaderRate
+	batch.BatchDelayMicros = uint32(s.server.options.Pacer.GetClientDelay().Microseconds())
 	return s.conn.Send(&batch.ResponseBatch)
 }
 
