@@ -95,6 +95,8 @@ func (s *replicaSet) startMergeLocked(record *pb.Split) {
 		s.shared.Runtime.HitFailpoint("merge.record.before")
 		s.createMergedChild(name, replica.Options{
 			Store: store, State: state, Parent: left.Replica, FirstLeader: state.Shard.FindReplicaOnNode(right.FirstLeaderNode).ReplicaID(),
+			// The child starts only once its record is durable, and is never built after that, so no earlier process has led it.
+			IsAppointed: true,
 		}, endTask)
 	})
 }

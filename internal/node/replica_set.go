@@ -42,7 +42,7 @@ type replicaSet struct {
 	damageReports   map[ids.ShardID]*damageReport
 	inspectionCount int
 	failureSurveys  map[ids.ShardID]*failureSurvey
-	// mergeParents are frozen and flushed, and wait for the other parent or for a retry.
+	// mergeParents are frozen, and wait for the other parent or for a retry.
 	mergeParents map[ids.ShardID]*mergeParent
 	// taskCount counts the work on stores that close must wait for.
 	taskCount int

@@ -124,6 +124,21 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 	return statuses
 }
 
+// FindReplayingAncestor returns a shard that has split or merged, and whose cutover the node is still working toward, or zero.
+func (n *Node) FindReplayingAncestor() ids.ShardID {
+	for _, shard := range n.shared.Catalog.Shards() {
+		record, r := n.shared.Catalog.Get(shard), n.replicas.get(shard)
+		switch {
+		case isTombstone(record) || !n.routes.IsSuperseded(record.Shard):
+		case r == nil && record.IsPending(), r != nil && !r.View().IsFrozen && r.View().Leader != 0:
+			return shard
+		case r != nil && n.replicas.isNeededByMerge(r):
+			return shard
+		}
+	}
+	return 0
+}
+
 // SetDescriber sets the function that answers other nodes' QueryNode.
 func (n *Node) SetDescriber(describe func() *pb.GetNodeResponse) {
 	n.gateway.DescribeNode.Store(&describe)

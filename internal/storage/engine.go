@@ -15,6 +15,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/database"
 	"github.com/finchline/splitkv/internal/storage/health"
@@ -71,6 +72,7 @@ type Engine struct {
 	Pins *Pins
 
 	options  Options
+	files    *diskio.DeferredSyncFS
 	shared   *database.Shared
 	rowCache *rowcache.Cache
 	memory   *writebuffer.Budget
@@ -97,11 +99,13 @@ func NewEngine(options Options) *Engine {
 		coreCount = 1
 	}
 	memory := &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes}
+	files := &diskio.DeferredSyncFS{FS: options.FS}
 	return &Engine{
 		Pins:    &Pins{runtime: options.Runtime, maxRetainedBytes: options.MemoryBytes / 2, byID: map[uint64]pin{}},
 		options: options,
+		files:   files,
 		shared: &database.Shared{
-			FS:               health.NewHaltingFS(options.FS, options.OnFailure),
+			FS:               health.NewHaltingFS(files, options.OnFailure),
 			Runtime:          options.Runtime,
 			Logger:           options.Logger,
 			BlockCache:       pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),

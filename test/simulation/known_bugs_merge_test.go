@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -44,34 +43,4 @@ func TestKnownBugRetiredShardsLeaveTombstones(t *testing.T) {
 	tombstoneCount := s.countTombstones(s.leader)
 	knownbugs.ExpectFailure(t, "MERGE-1", tombstoneCount > 0,
 		fmt.Sprintf("%d merges and %d splits left %d tombstones after %v", cycleCount, cycleCount, tombstoneCount, idleDuration))
-}
-
-// delayMergeSyncs adds syncDelay to each sync of the log of m, and of its build of a merge's child.
-// Pebble syncs under its own locks, so the build sleeps for the sum at its end.
-func (s *scenario) delayMergeSyncs(m *Machine, syncDelay time.Duration) {
-	m.SlowDown(Slowdown{LogSyncDelay: syncDelay})
-	var buildDelay time.Duration
-	s.OnEachFailpoint(m, "", func(_ *Machine, failpoint string) {
-		switch {
-		case failpoint == "merge.build.before":
-			buildDelay = 0
-		case strings.HasPrefix(failpoint, syncPointPrefix+catalog.Layout(dataDirectory).Stores()):
-			buildDelay += syncDelay
-		case failpoint == "merge.record.before":
-			m.running.process.Sleep(buildDelay)
-		}
-	})
-}
-
-func TestKnownBugStopAtMergeBesideSlowDiskPausesWrites(t *testing.T) {
-	t.Parallel()
-	s := newMergeScenario(newScenario(t, 1, []scenarioOption{withMerges, withUniformDisks}))
-	s.StartWorkloadThrough([]*Machine{s.leader})
-	s.delayMergeSyncs(s.other, 100*time.Millisecond)
-	s.RunFor(time.Second)
-	s.OnFailpoint(s.leader, "merge.freeze.after", func(*Machine) { s.After(0, func() { s.follower.Stop(func() {}) }) })
-	s.completeMerge()
-	s.RunFor(5 * time.Second)
-	pause, _ := s.History.MeasureWritePause()
-	knownbugs.ExpectFailure(t, "MERGE-2", pause > promisedWritePause, fmt.Sprint("the longest write took ", pause))
 }

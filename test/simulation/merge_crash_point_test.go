@@ -77,7 +77,7 @@ func TestCrashAtEachStepOfMerge(t *testing.T) {
 		runMerge(t, role, func(_ *Machine, failpoint string) { counts[failpoint]++ })
 		failpoints := slices.Sorted(maps.Keys(counts))
 		require.Subset(t, failpoints, []string{
-			"merge.begin.after", "merge.freeze.before", "merge.flush.after", "merge.link.after", "merge.record.after", "destroy.record.after",
+			"merge.begin.after", "merge.freeze.before", "merge.link.after", "merge.sync.before", "merge.record.after", "destroy.record.after",
 			syncPointPrefix + scenarioLayout.Store("4-0"),
 		})
 		for _, failpoint := range failpoints {

@@ -66,29 +66,32 @@ func (c *Cluster) startOperator(maxInterval time.Duration) {
 
 // startMerges merges random neighbors, after the moves that those need, until Heal. It needs FeatureMerge.
 func (c *Cluster) startMerges(maxInterval time.Duration) {
-	c.repeat(maxInterval, &c.isHealed, func() {
-		gateway, routes := c.drawRunningMachine(), c.Routes().List(keys.Range{})
-		if gateway == nil || len(routes) < 2 {
+	c.repeat(maxInterval, &c.isHealed, func() { c.mergeAtRandom(0.25) })
+}
+
+// mergeAtRandom moves a replica toward its neighbour, or begins a merge, which it aborts with abortChance.
+func (c *Cluster) mergeAtRandom(abortChance float64) {
+	gateway, routes := c.drawRunningMachine(), c.Routes().List(keys.Range{})
+	if gateway == nil || len(routes) < 2 {
+		return
+	}
+	index := c.Rand().IntN(len(routes) - 1)
+	left, right := routes[index].Shard, routes[index+1].Shard
+	if from, to := placement.ChooseColocatingMove(right, left, func(id ids.NodeID) *pb.Node { return &pb.Node{Id: uint64(id)} }); to != 0 && c.drawChance(0.7) {
+		move := &peerpb.Move{FromNodeId: uint64(from), ToNodeId: uint64(to)}
+		gateway.SendCommand(&peerpb.Command{ShardId: right.Id, Action: &peerpb.Command_Move{Move: move}}, func(*peerpb.CommandResult) {})
+		return
+	}
+	command := &peerpb.Command{ShardId: left.Id, Action: &peerpb.Command_Merge{Merge: &peerpb.Merge{RightShardId: right.Id}}}
+	gateway.SendCommand(command, func(result *peerpb.CommandResult) {
+		if result.Code != 0 || !c.drawChance(abortChance) {
 			return
 		}
-		index := c.Rand().IntN(len(routes) - 1)
-		left, right := routes[index].Shard, routes[index+1].Shard
-		if from, to := placement.ChooseColocatingMove(right, left, func(id ids.NodeID) *pb.Node { return &pb.Node{Id: uint64(id)} }); to != 0 && c.drawChance(0.7) {
-			move := &peerpb.Move{FromNodeId: uint64(from), ToNodeId: uint64(to)}
-			gateway.SendCommand(&peerpb.Command{ShardId: right.Id, Action: &peerpb.Command_Move{Move: move}}, func(*peerpb.CommandResult) {})
-			return
+		// The right parent must ignore an abort.
+		abort := &peerpb.Command{
+			ShardId: drawElement(c, []uint64{left.Id, left.Id, right.Id}), Action: &peerpb.Command_AbortSplitId{AbortSplitId: result.Split.Split.Id},
 		}
-		command := &peerpb.Command{ShardId: left.Id, Action: &peerpb.Command_Merge{Merge: &peerpb.Merge{RightShardId: right.Id}}}
-		gateway.SendCommand(command, func(result *peerpb.CommandResult) {
-			if result.Code != 0 || !c.drawChance(0.25) {
-				return
-			}
-			// The right parent must ignore an abort.
-			abort := &peerpb.Command{
-				ShardId: drawElement(c, []uint64{left.Id, left.Id, right.Id}), Action: &peerpb.Command_AbortSplitId{AbortSplitId: result.Split.Split.Id},
-			}
-			c.After(c.DrawDuration(0, time.Second>>c.Rand().IntN(6)), func() { gateway.SendCommand(abort, func(*peerpb.CommandResult) {}) })
-		})
+		c.After(c.DrawDuration(0, time.Second>>c.Rand().IntN(6)), func() { gateway.SendCommand(abort, func(*peerpb.CommandResult) {}) })
 	})
 }
 

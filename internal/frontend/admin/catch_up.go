@@ -73,6 +73,12 @@ func (c *CatchUpCheck) getResult() (isFinal bool, _ error) {
 	return c.isFinal, c.lastResult
 }
 
+// catchUpNode is the part of a node.Node that a CatchUpCheck uses.
+type catchUpNode interface {
+	statusNode
+	FindReplayingAncestor() ids.ShardID
+}
+
 // catchUpProgress requires each shard to pass once. Under load, all of them may never be current at one moment.
 type catchUpProgress struct {
 	passedShards map[ids.ShardID]bool
@@ -83,7 +89,7 @@ type catchUpProgress struct {
 // runRound asks the leaders of the shards that have yet to pass. It ignores a shard without a leader,
 // which may need nodes that start later. The result is final only if the node has reached a leader,
 // and two rounds have missed the others.
-func (p *catchUpProgress) runRound(n statusNode, nodeID ids.NodeID) (isFinal bool, _ error) {
+func (p *catchUpProgress) runRound(n catchUpNode, nodeID ids.NodeID) (isFinal bool, _ error) {
 	routes := slices.DeleteFunc(append(n.Routes().List(keys.Range{}), n.Routes().Get(ids.SystemShard)), func(route *pb.Route) bool {
 		return route == nil || route.Shard.FindReplicaOnNode(nodeID) == nil || p.passedShards[route.Shard.ShardID()]
 	})
@@ -114,6 +120,10 @@ func (p *catchUpProgress) runRound(n statusNode, nodeID ids.NodeID) (isFinal boo
 	p.hasSkippedShards = leaderlessCount > 0 && len(p.passedShards) > 0
 	if len(waits) > 0 {
 		return false, fmt.Errorf("voters that are catching up: %d; %s", len(waits), waits[0])
+	}
+	// No route lists such a replica, but its work delays the syncs of those that a majority is about to need.
+	if shard := n.FindReplayingAncestor(); shard != 0 {
+		return false, fmt.Errorf("the node is still replaying shard %d, which has split or merged", shard)
 	}
 	return leaderlessCount == 0 || hadSkippedShards, nil
 }

@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
@@ -22,6 +24,7 @@ const (
 	recovering // The leader still takes it for current.
 	movedAway
 	retired
+	replaying // It is current, but the node still replays an ancestor.
 )
 
 // restartedNode has a voter of each shard, in the given states.
@@ -50,6 +53,13 @@ func (n restartedNode) ListUnavailable() (statuses []*pb.ShardStatus) {
 	return statuses
 }
 
+func (n restartedNode) FindReplayingAncestor() ids.ShardID {
+	if slices.Contains(n.states, replaying) {
+		return 9
+	}
+	return 0
+}
+
 func (n restartedNode) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
 	state, shard := n.states[command.ShardId-firstShardID], &pb.Shard{}
 	if state != movedAway {
@@ -73,6 +83,7 @@ func TestCatchUpRounds(t *testing.T) {
 		"own reason":             {{[]replicaState{current, recovering}, "shard 3: recovering"}},
 		"voter was replaced":     {{[]replicaState{movedAway}, final}},
 		"shard has split":        {{[]replicaState{retired}, "which shards have replaced it"}},
+		"backlog":                {{[]replicaState{replaying}, "replaying shard 9"}, {[]replicaState{current}, final}},
 		"node was cut off": {
 			{[]replicaState{leaderless, leaderless}, provisional}, {[]replicaState{leaderless, leaderless}, provisional},
 			{[]replicaState{current, leaderless}, provisional}, {[]replicaState{current, lagging}, "catching up: 1"},

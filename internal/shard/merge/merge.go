@@ -1,7 +1,7 @@
 // Package merge makes the child of a merge from two frozen parents on one node.
 //
 // Package reshard decides whether a merge commits. Unlike a split's children, this child inherits nothing in
-// memory: each parent flushes its last rows, and the child is durable before it starts, like a snapshot.
+// memory: it gets a copy of each parent's last rows, and is durable before it starts, like a snapshot.
 package merge
 
 import (
@@ -19,7 +19,7 @@ import (
 	"github.com/finchline/splitkv/internal/storage"
 )
 
-// Parent is a replica as of its commit entry. State is immutable, and Store is durable through the entry before.
+// Parent is a replica as of its commit entry. State is immutable.
 type Parent struct {
 	Store *storage.Store
 	State *statemachine.State
@@ -52,7 +52,7 @@ func getFinalPosition(parent *statemachine.State) *pb.ArchivePosition {
 
 // listReceiptStarts adds the boundary to those of both parents, if a load session has left a receipt there.
 func listReceiptStarts(left, right Parent) ([][]byte, error) {
-	snapshot, err := right.Store.SnapshotFiles()
+	snapshot, err := right.Store.Snapshot()
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
-// Writes wait for the flush of a frozen parent's memory tables, and concurrent merges share the disk.
+// Writes wait for the copy of a frozen parent's memory tables, and concurrent merges share the disk.
 const (
 	// maxMergeFlushBytes bounds those of a replica that is ready for a merge.
 	maxMergeFlushBytes = 8 << 20
@@ -17,7 +17,7 @@ const (
 	maxEarlyRowBytes = 256 << 10
 )
 
-// MergeParent is a replica that has frozen for a merge, and has flushed.
+// MergeParent is a replica that has frozen for a merge.
 type MergeParent struct {
 	merge.Parent
 	Replica *Replica
@@ -41,29 +41,28 @@ func (a *applier) enterMergeState(control *statepb.Control) {
 		a.shared.Runtime.HitFailpoint("merge.freeze.before")
 		a.shared.LifeCycle.FreezeForMerge(r.shardID)
 		r.sendToRightParent(a.Split)
-		a.mergeParent = &MergeParent{
+		parent := &MergeParent{
 			Parent:  merge.Parent{Store: a.store, State: &statemachine.State{Applied: a.Applied, Retries: a.retries.Clone()}},
 			Replica: r, FirstLeaderNode: a.Shard.FindReplica(reshard.GetFirstLeader(control.GetSplitCommit(), 0)).NodeID(),
 		}
 		a.shared.Runtime.HitFailpoint("merge.freeze.after")
-		a.offerForMerge()
+		a.shared.LifeCycle.OfferMergeParent(parent)
 	}
 }
 
-// flushUnlessSealed is flush without the wait of flushThrough for an earlier seal.
-func (a *applier) flushUnlessSealed() {
-	if a.sealedIndex < a.Entry.Index {
+// flushBeforeMerge precedes a merge's commit entry. A parent keeps its memory tables until the child has a copy,
+// which on a lagging node takes long, so one that holds more than a ready replica flushes them too.
+func (a *applier) flushBeforeMerge() {
+	if a.sealedIndex < a.Entry.Index && a.store.MemoryBytes() > 2*maxMergeFlushBytes {
 		a.flush()
 	}
 }
 
-// offerForMerge gives the node a frozen parent whose files hold every row. A commit entry has none.
-func (a *applier) offerForMerge() {
-	if parent := a.mergeParent; parent != nil && !a.closed && parent.Store.DurableIndex()+1 >= parent.State.Entry.Index {
-		a.mergeParent = nil
-		a.shared.Runtime.HitFailpoint("merge.flush.after")
-		a.shared.LifeCycle.OfferMergeParent(parent)
-		a.shared.Runtime.After(memoryReleaseDelay, parent.Store.ReleaseMemory)
+// checkMergedChild follows a frozen parent's tick, until the node has created the child.
+func (s *splitReporter) checkMergedChild() {
+	r := s.replica
+	if s.hasChildren = r.shared.LifeCycle.HasCreated(ids.ShardID(r.applied.Split.LeftId)); s.hasChildren {
+		r.shared.Runtime.After(memoryReleaseDelay, r.applied.store.ReleaseMemory)
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *splitReporter) tick() {
 		s.tickFrozen()
 	case r.applied.Split.IsMerge() && r.applied.IsFrozen():
 		r.sendToRightParent(r.applied.Split)
-		s.hasChildren = r.shared.LifeCycle.HasCreated(ids.ShardID(r.applied.Split.LeftId))
+		s.checkMergedChild()
 	case r.applied.Split.HasRightParent(r.shardID):
 		s.prepareMerge()
 	case reshard.IsRunning(r.applied.Split):

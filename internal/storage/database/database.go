@@ -43,7 +43,11 @@ type Shared struct {
 }
 
 // Mode says how to open a DB.
-type Mode struct{ Create, PauseCompactions bool }
+type Mode struct {
+	Create, PauseCompactions bool
+	// SkipParentSync leaves the sync of the directory's parent to the caller.
+	SkipParentSync bool
+}
 
 // DB is safe for concurrent use. After Close, it stays open for each View and each running Use.
 type DB struct {
@@ -96,7 +100,9 @@ func (s *Shared) Open(directory string, mode Mode) (_ *DB, err error) {
 	d := s.newDB(directory, mode)
 	options := d.newPebbleOptions(mode.Create)
 	files := &openingFS{FS: options.FS}
-	options.FS = files
+	if options.FS = files; mode.SkipParentSync {
+		files.unsyncedDirectory = s.FS.PathDir(directory)
+	}
 	var hasManifestWriter atomic.Bool
 	options.EventListener.ManifestCreated = func(pebble.ManifestCreateInfo) { hasManifestWriter.Store(true) }
 	if d.pebble, err = pebble.Open(directory, options); err != nil {

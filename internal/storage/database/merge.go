@@ -23,9 +23,9 @@ type MergeSource struct {
 
 // LinkMerged writes a database to directory, which must not exist, that has hard links to the tables of all sources,
 // and no state row. It reads no table, and returns the names of the links. No two sources may share a key, so
-// each table keeps its level and its sequence numbers.
+// each table keeps its level and its sequence numbers. The caller must sync directory and its parent.
 func (s *Shared) LinkMerged(directory string, sources []MergeSource) (tableNames []string, err error) {
-	if err := diskio.CreateDirectory(s.FS, directory); err != nil {
+	if err := s.FS.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	var edit manifestEdit
@@ -44,16 +44,16 @@ func (s *Shared) LinkMerged(directory string, sources []MergeSource) (tableNames
 	if slices.Sort(names); err != nil {
 		return nil, err
 	}
-	if err := s.Runtime.RunParallel(len(names), func(index int) error {
-		data, err := diskio.ReadFile(memory, names[index])
-		if err != nil {
-			return err
+	for _, name := range names {
+		data, err := diskio.ReadFile(memory, name)
+		if err == nil {
+			err = diskio.WriteFile(s.FS, s.FS.PathJoin(directory, name), data, vfs.WriteCategoryUnspecified)
 		}
-		return diskio.WriteFile(s.FS, s.FS.PathJoin(directory, names[index]), data, vfs.WriteCategoryUnspecified)
-	}); err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
 	}
-	return tableNames, diskio.SyncDirectory(s.FS, directory)
+	return tableNames, nil
 }
 
 func (m MergeSource) linkTables(directory string, edit *manifestEdit) (names []string, err error) {

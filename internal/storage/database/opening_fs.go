@@ -14,6 +14,8 @@ import (
 // change is discarded. The directory stays as a crash at that error would have left it.
 type openingFS struct {
 	vfs.FS
+	// unsyncedDirectory, if set, is one that pebble.Open must not sync.
+	unsyncedDirectory string
 
 	mu       sync.Mutex
 	isOpen   bool
@@ -59,6 +61,14 @@ func (o *openingFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 		return vfs.NewMem().Create("discarded", category)
 	}
 	return openingFile{file, o}, nil
+}
+
+// OpenDir implements vfs.FS.
+func (o *openingFS) OpenDir(name string) (vfs.File, error) {
+	if name == o.unsyncedDirectory {
+		return vfs.NewMem().OpenDir("")
+	}
+	return o.FS.OpenDir(name)
 }
 
 // Remove implements vfs.FS.
