@@ -26,6 +26,7 @@ import (
 // A restart opens only the ACTIVE and FROZEN stores. A frozen replica replays its
 // cutover, which starts its pending children, and those that are frozen do the
 // same. A lineage is so rebuilt oldest first. The child of a merge is never pending; see merges.go.
+// RETIRED and REMOVED are tombstones, which shrink but never end; see tombstones.go.
 
 func isTombstone(record *statepb.Catalog) bool {
 	return record.State == statepb.Catalog_STATE_RETIRED || record.State == statepb.Catalog_STATE_REMOVED

@@ -100,9 +100,7 @@ func (n *Node) answerDescriptorQuery(from ids.NodeID, query *peerpb.DescriptorEx
 	for _, route := range append(n.routes.List(query.Shard.Range()), n.routes.Get(ids.SystemShard)) {
 		known = append(known, route.GetShard())
 	}
-	for _, shard := range n.shared.Catalog.Shards() {
-		known = append(known, n.shared.Catalog.Get(shard).Shard)
-	}
+	known = append(known, n.shared.Catalog.ListDescriptors()...)
 	newest, isSystem := query.Shard, query.Shard.ShardID() == ids.SystemShard
 	for _, shard := range known {
 		if shard.GetGeneration() > newest.GetGeneration() && (shard.ShardID() == ids.SystemShard) == isSystem &&

@@ -55,7 +55,7 @@ func (n *Node) advanceRebuilds(request *recoverypb.RebuildRequest) (pending []*r
 		err := r.failures[shard]
 		switch delete(r.failures, shard); {
 		case r.running[shard] || err != nil:
-		case n.shared.Catalog.Get(shard).GetShard().GetGeneration() >= order.Shard.Generation:
+		case n.shared.Catalog.Get(shard).GetShard().GetGeneration() >= order.Shard.Generation || n.shared.Catalog.IsCompacted(shard):
 			continue
 		case len(r.running) < maxParallelStores:
 			if err = n.replicas.startRebuild(order, func(err error) { r.recordEnd(shard, err) }); err == nil {

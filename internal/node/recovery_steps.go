@@ -98,15 +98,12 @@ func (s *recoverySurvey) start() {
 func (s *recoverySurvey) describeReplicas(shards []ids.ShardID) {
 	n := s.node
 	for index, shard := range shards {
-		record, log := n.shared.Catalog.Get(shard), n.shared.Log.Group(shard)
+		record := n.shared.Catalog.Get(shard)
 		if isTombstone(record) {
-			if !n.routes.IsSuperseded(record.Shard) {
-				s.result.Tombstones = append(s.result.Tombstones, record.Shard)
-			}
 			continue
 		}
 		state := &recoverypb.ReplicaState{
-			NodeId: uint64(n.shared.NodeID), ReplicaId: record.ReplicaId, Shard: record.Shard, Term: uint64(log.HardState().Term),
+			NodeId: uint64(n.shared.NodeID), ReplicaId: record.ReplicaId, Shard: record.Shard, Term: uint64(n.shared.Log.Group(shard).HardState().Term),
 		}
 		s.result.Replicas = append(s.result.Replicas, state)
 		if r := n.replicas.get(shard); r != nil {
@@ -122,6 +119,10 @@ func (s *recoverySurvey) describeReplicas(shards []ids.ShardID) {
 			state.Status = recoverypb.ReplicaState_STATUS_DAMAGED
 		}
 	}
+	s.result.Tombstones = slices.DeleteFunc(n.shared.Catalog.ListDescriptors(), func(shard *pb.Shard) bool {
+		record := n.shared.Catalog.Get(shard.ShardID())
+		return record != nil && !isTombstone(record) || n.routes.IsSuperseded(shard)
+	})
 	s.done(&recoverypb.StepResponse{Survey: s.result}, nil)
 }
 

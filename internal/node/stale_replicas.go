@@ -14,8 +14,9 @@ import (
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
-// removeStaleReplicas destroys the replicas that collector finds, and attends to the damaged ones.
+// removeStaleReplicas destroys the replicas that collector finds, attends to the damaged ones, and compacts the tombstones.
 func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
+	s.compactTombstones()
 	var candidates []replicagc.Replica
 	var running []*replica.Replica
 	var damagedCount uint32

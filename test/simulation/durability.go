@@ -8,7 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
@@ -63,9 +62,9 @@ func (m *Machine) readHardState(shardID, replicaID uint64) (_ raftlog.HardState,
 	if err != nil {
 		return raftlog.HardState{}, false
 	}
+	records, err := catalog.Load(log, ids.DevelopmentClusterVersion)
+	m.cluster.requireNoError(err, "load the catalog")
 	group := log.Group(ids.ShardID(shardID))
-	var record statepb.Catalog
-	m.cluster.requireNoError(record.UnmarshalVT(group.Metadata()), "decode a catalog record")
-	isDeleted := record.ReplicaId >= replicaID && group.HardState() == raftlog.HardState{}
+	isDeleted := records.Get(ids.ShardID(shardID)).GetReplicaId() >= replicaID && group.HardState() == raftlog.HardState{}
 	return group.HardState(), !isDeleted
 }

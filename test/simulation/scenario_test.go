@@ -312,9 +312,7 @@ func (s *scenario) openLogCopy(m *Machine) *raftlog.Log {
 }
 
 func (s *scenario) readCatalogState(m *Machine, shardID uint64) statepb.Catalog_State {
-	records, err := catalog.Load(s.openLogCopy(m), m.MaxClusterVersion)
-	s.NoError(err)
-	return records.Get(ids.ShardID(shardID)).GetState()
+	return s.readCatalog(m).Get(ids.ShardID(shardID)).GetState()
 }
 
 // Tasks.

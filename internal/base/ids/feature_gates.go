@@ -62,6 +62,9 @@ const (
 
 	// FeatureMerge allows a split's record to have two parents, and a boundary to be marked as automatic.
 	FeatureMerge = Feature(ClusterVersion3)
+
+	// FeatureCompactTombstones allows a node's catalog to hold tombstone pages and successors.
+	FeatureCompactTombstones = Feature(ClusterVersion3)
 )
 
 // Allows reports whether a cluster at version v may use feature.

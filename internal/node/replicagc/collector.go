@@ -127,18 +127,18 @@ func (c *Collector) getFinalState(r Replica) (state statepb.Catalog_State, isSta
 		return statepb.Catalog_STATE_REMOVED, true
 	case route != nil:
 		return statepb.Catalog_STATE_REMOVED, hasRemoved(route.Shard, id)
-	case c.hasEstablishedSuccessors(shard):
+	case HasEstablishedSuccessors(c.Routes, shard):
 		return statepb.Catalog_STATE_RETIRED, true
 	default: // It may have left before the split, or the children may have had leaders that removed it.
 		return statepb.Catalog_STATE_REMOVED, IsAbsentFromSuccessors(c.Routes, shard, id, c.Self)
 	}
 }
 
-// hasEstablishedSuccessors reports whether shards whose routes have a term, and
+// HasEstablishedSuccessors reports whether shards whose routes have a term, and
 // which so exist on a majority, own all of shard's keys.
-func (c *Collector) hasEstablishedSuccessors(shard *pb.Shard) bool {
-	return shard.ShardID() != ids.SystemShard && c.Routes.IsSuperseded(shard) &&
-		!slices.ContainsFunc(c.Routes.List(shard.Range()), func(route *pb.Route) bool { return route.Term == 0 })
+func HasEstablishedSuccessors(routes *routing.Table, shard *pb.Shard) bool {
+	return shard.ShardID() != ids.SystemShard && routes.IsSuperseded(shard) &&
+		!slices.ContainsFunc(routes.List(shard.Range()), func(route *pb.Route) bool { return route.Term == 0 })
 }
 
 // IsAbsentFromSuccessors reports whether newer shards own all of shard's keys, and none lists replica id on node.

@@ -99,19 +99,22 @@ const (
 	// A pending child that has created children in turn. At start-up, it is built
 	// again like any pending child, and then replays its own cutover. Cluster version 2.
 	Catalog_STATE_PENDING_FROZEN Catalog_State = 7
+	// Not a replica: only the descriptor of a shard that owns keys of a compacted tombstone. Cluster version 3.
+	Catalog_STATE_SUCCESSOR Catalog_State = 290
 )
 
 // Enum value maps for Catalog_State.
 var (
 	Catalog_State_name = map[int32]string{
-		0: "STATE_UNSPECIFIED",
-		1: "STATE_ACTIVE",
-		2: "STATE_PENDING",
-		3: "STATE_FROZEN",
-		4: "STATE_RETIRED",
-		5: "STATE_REMOVED",
-		6: "STATE_DAMAGED",
-		7: "STATE_PENDING_FROZEN",
+		0:   "STATE_UNSPECIFIED",
+		1:   "STATE_ACTIVE",
+		2:   "STATE_PENDING",
+		3:   "STATE_FROZEN",
+		4:   "STATE_RETIRED",
+		5:   "STATE_REMOVED",
+		6:   "STATE_DAMAGED",
+		7:   "STATE_PENDING_FROZEN",
+		290: "STATE_SUCCESSOR",
 	}
 	Catalog_State_value = map[string]int32{
 		"STATE_UNSPECIFIED":    0,
@@ -122,6 +125,7 @@ var (
 		"STATE_REMOVED":        5,
 		"STATE_DAMAGED":        6,
 		"STATE_PENDING_FROZEN": 7,
+		"STATE_SUCCESSOR":      290,
 	}
 )
 
@@ -1287,6 +1291,60 @@ func (x *Catalog) GetLedTerm() uint64 {
 	return 0
 }
 
+// TombstonePage holds the compacted tombstones of 4,096 consecutive shard IDs. Cluster version 3.
+type TombstonePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Two bits for each shard, lowest first: 0 for none, 1 for retired, 2 for removed. Missing bytes are zero.
+	States        []byte `protobuf:"bytes,290,opt,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstonePage) Reset() {
+	*x = TombstonePage{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstonePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstonePage) ProtoMessage() {}
+
+func (x *TombstonePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstonePage.ProtoReflect.Descriptor instead.
+func (*TombstonePage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TombstonePage) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *TombstonePage) GetStates() []byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 // Identity is a node's durable record of itself.
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1316,7 +1374,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1386,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1399,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -1435,7 +1493,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1505,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1518,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryFence) GetEpoch() uint64 {
@@ -1499,7 +1557,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1569,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1582,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerPosition) GetNodeId() uint64 {
@@ -1581,7 +1639,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1651,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1664,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -1641,7 +1699,7 @@ type RecoveryFence_Shard struct {
 
 func (x *RecoveryFence_Shard) Reset() {
 	*x = RecoveryFence_Shard{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1711,7 @@ func (x *RecoveryFence_Shard) String() string {
 func (*RecoveryFence_Shard) ProtoMessage() {}
 
 func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1724,7 @@ func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence_Shard.ProtoReflect.Descriptor instead.
 func (*RecoveryFence_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *RecoveryFence_Shard) GetId() uint64 {
@@ -1774,7 +1832,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1e\n" +
 	"\n" +
-	"is_release\x18\xbe\x01 \x01(\bR\tisRelease\"\xb3\x06\n" +
+	"is_release\x18\xbe\x01 \x01(\bR\tisRelease\"\xc9\x06\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -1793,7 +1851,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\x12<\n" +
 	"\n" +
 	"needed_log\x18F \x01(\v2\x1d.splitkv.state.v1.RetainedLogR\tneededLog\x12\x19\n" +
-	"\bled_term\x18d \x01(\x04R\aledTerm\"\xa8\x01\n" +
+	"\bled_term\x18d \x01(\x04R\aledTerm\"\xbe\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
@@ -1802,12 +1860,16 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rSTATE_RETIRED\x10\x04\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x06\x12\x18\n" +
-	"\x14STATE_PENDING_FROZEN\x10\a\"W\n" +
+	"\x14STATE_PENDING_FROZEN\x10\a\x12\x14\n" +
+	"\x0fSTATE_SUCCESSOR\x10\xa2\x02\"W\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
 	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
-	"\vDAMAGE_ROWS\x10\x03\"\x8f\x04\n" +
+	"\vDAMAGE_ROWS\x10\x03\"O\n" +
+	"\rTombstonePage\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
+	"\x06states\x18\xa2\x02 \x01(\fR\x06states\"\x8f\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fdisk_version\x18\x1a \x01(\rR\vdiskVersion\x12\x1d\n" +
@@ -1857,7 +1919,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(TxnLock_Mode)(0),             // 0: splitkv.state.v1.TxnLock.Mode
 	(Catalog_State)(0),            // 1: splitkv.state.v1.Catalog.State
@@ -1873,54 +1935,55 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*SplitCommit)(nil),           // 11: splitkv.state.v1.SplitCommit
 	(*SplitAbort)(nil),            // 12: splitkv.state.v1.SplitAbort
 	(*Catalog)(nil),               // 13: splitkv.state.v1.Catalog
-	(*Identity)(nil),              // 14: splitkv.state.v1.Identity
-	(*RecoveryFence)(nil),         // 15: splitkv.state.v1.RecoveryFence
-	(*PeerPosition)(nil),          // 16: splitkv.state.v1.PeerPosition
-	(*PeerEpoch)(nil),             // 17: splitkv.state.v1.PeerEpoch
-	(*RecoveryFence_Shard)(nil),   // 18: splitkv.state.v1.RecoveryFence.Shard
-	(*v1.Shard)(nil),              // 19: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 20: splitkv.v1.Split
-	(*WatchLease)(nil),            // 21: splitkv.state.v1.WatchLease
-	(*v1.ArchivePosition)(nil),    // 22: splitkv.v1.ArchivePosition
-	(*v1.RestoreFence)(nil),       // 23: splitkv.v1.RestoreFence
-	(*v1.TxnLink)(nil),            // 24: splitkv.v1.TxnLink
-	(*v1.TxnAttempt)(nil),         // 25: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 26: splitkv.v1.TxnParticipant
-	(*v1.SetCopyRateRequest)(nil), // 27: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 28: splitkv.state.v1.RetainedLog
+	(*TombstonePage)(nil),         // 14: splitkv.state.v1.TombstonePage
+	(*Identity)(nil),              // 15: splitkv.state.v1.Identity
+	(*RecoveryFence)(nil),         // 16: splitkv.state.v1.RecoveryFence
+	(*PeerPosition)(nil),          // 17: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 18: splitkv.state.v1.PeerEpoch
+	(*RecoveryFence_Shard)(nil),   // 19: splitkv.state.v1.RecoveryFence.Shard
+	(*v1.Shard)(nil),              // 20: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 21: splitkv.v1.Split
+	(*WatchLease)(nil),            // 22: splitkv.state.v1.WatchLease
+	(*v1.ArchivePosition)(nil),    // 23: splitkv.v1.ArchivePosition
+	(*v1.RestoreFence)(nil),       // 24: splitkv.v1.RestoreFence
+	(*v1.TxnLink)(nil),            // 25: splitkv.v1.TxnLink
+	(*v1.TxnAttempt)(nil),         // 26: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 27: splitkv.v1.TxnParticipant
+	(*v1.SetCopyRateRequest)(nil), // 28: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 29: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	19, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	20, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	21, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	22, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
+	20, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	21, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	22, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	23, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
 	5,  // 4: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
 	7,  // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
 	6,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
 	9,  // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
 	6,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	23, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
-	24, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
-	25, // 11: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	24, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
+	25, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
+	26, // 11: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
 	8,  // 12: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
 	0,  // 13: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	25, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	26, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	20, // 16: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	26, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	27, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	21, // 16: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
 	11, // 17: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
 	12, // 18: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	19, // 19: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	27, // 20: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	21, // 21: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	22, // 22: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	20, // 19: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	28, // 20: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	22, // 21: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	23, // 22: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
 	1,  // 23: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	19, // 24: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	20, // 24: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
 	2,  // 25: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	28, // 26: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	17, // 27: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	16, // 28: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	15, // 29: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	18, // 30: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	29, // 26: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	18, // 27: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	17, // 28: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	16, // 29: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	19, // 30: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -1952,7 +2015,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -30,6 +31,9 @@ type Catalog struct {
 	mu       sync.RWMutex
 	identity *statepb.Identity
 	records  map[ids.ShardID]*statepb.Catalog
+	// pages maps a log group to its TombstonePage.States. No shard is in both records and successors.
+	pages      map[ids.ShardID][]byte
+	successors map[ids.ShardID]*pb.Shard
 
 	retainedLogs []RetainedLog
 	// lastRetainedGroup grows no faster than the log's position, so no restart reuses a group.
@@ -38,36 +42,56 @@ type Catalog struct {
 
 // Load reads the catalog from log. It refuses a disk version above maxClusterVersion.
 func Load(log *raftlog.Log, maxClusterVersion ids.ClusterVersion) (*Catalog, error) {
-	c := &Catalog{log: log, identity: &statepb.Identity{}, records: make(map[ids.ShardID]*statepb.Catalog)}
+	c := &Catalog{
+		log: log, identity: &statepb.Identity{}, records: map[ids.ShardID]*statepb.Catalog{},
+		pages: map[ids.ShardID][]byte{}, successors: map[ids.ShardID]*pb.Shard{},
+	}
 	c.lastRetainedGroup = firstRetainedGroup + ids.ShardID(log.SyncedPosition())
-	for _, shard := range log.Shards() {
-		if IsRetainedGroup(shard) {
-			if err := c.loadRetainedLog(shard); err != nil {
-				return nil, err
-			}
-			continue
+	for _, group := range log.Shards() {
+		load := c.loadRecord
+		switch {
+		case group == identityGroup:
+			load = c.loadIdentity
+		case IsRetainedGroup(group):
+			load = c.loadRetainedLog
+		case group >= firstPageGroup:
+			load = c.loadPage
 		}
-		var record interface {
-			UnmarshalVT([]byte) error
-			GetFormatVersion() uint32
-		} = c.identity
-		maxVersion := uint32(statepb.MaxIdentityFormat)
-		if shard != identityGroup {
-			c.records[shard] = &statepb.Catalog{}
-			record, maxVersion = c.records[shard], formatVersion
-		}
-		if err := record.UnmarshalVT(log.Group(shard).Metadata()); err != nil {
-			return nil, fmt.Errorf("decode catalog record of shard %d: %w", shard, err)
-		}
-		if record.GetFormatVersion() > maxVersion {
-			return nil, fmt.Errorf("catalog has format version %d; this release reads up to version %d",
-				record.GetFormatVersion(), maxVersion)
+		if err := load(group); err != nil {
+			return nil, err
 		}
 	}
 	if diskVersion := c.identity.DecodeDiskVersion(); diskVersion > maxClusterVersion {
 		return nil, fmt.Errorf("the data directory needs cluster version %d; this release runs up to version %d", diskVersion, maxClusterVersion)
 	}
 	return c, nil
+}
+
+func (c *Catalog) loadIdentity(group ids.ShardID) error {
+	if err := c.identity.UnmarshalVT(c.log.Group(group).Metadata()); err != nil {
+		return fmt.Errorf("decode catalog record of shard %d: %w", group, err)
+	}
+	return checkFormatVersion(c.identity.FormatVersion, statepb.MaxIdentityFormat)
+}
+
+func (c *Catalog) loadRecord(shard ids.ShardID) error {
+	record := &statepb.Catalog{}
+	if err := record.UnmarshalVT(c.log.Group(shard).Metadata()); err != nil {
+		return fmt.Errorf("decode catalog record of shard %d: %w", shard, err)
+	}
+	if record.State == statepb.Catalog_STATE_SUCCESSOR {
+		c.successors[shard] = record.Shard
+		return checkFormatVersion(record.FormatVersion, compactedFormatVersion)
+	}
+	c.records[shard] = record
+	return checkFormatVersion(record.FormatVersion, formatVersion)
+}
+
+func checkFormatVersion(version, maxVersion uint32) error {
+	if version > maxVersion {
+		return fmt.Errorf("catalog has format version %d; this release reads up to version %d", version, maxVersion)
+	}
+	return nil
 }
 
 // Identity returns the node's identity, which is empty before initialization.
@@ -81,10 +105,10 @@ func (c *Catalog) Identity() *statepb.Identity {
 func (c *Catalog) Get(shard ids.ShardID) *statepb.Catalog {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.records[shard]
+	return c.getRecord(shard)
 }
 
-// Shards lists, in order, the shards that have a record.
+// Shards lists, in order, the shards that have a record other than a compacted tombstone.
 func (c *Catalog) Shards() []ids.ShardID {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -99,6 +123,7 @@ func (c *Catalog) Update(done func(), edit func(*Batch)) {
 	defer c.mu.Unlock()
 	batch := Batch{catalog: c}
 	edit(&batch)
+	batch.writePages()
 	if len(batch.writes) > 0 || done != nil {
 		c.log.Append(done, batch.writes...)
 	}
@@ -106,12 +131,13 @@ func (c *Catalog) Update(done func(), edit func(*Batch)) {
 
 // Batch collects the changes of one Update.
 type Batch struct {
-	catalog *Catalog
-	writes  []raftlog.Write
+	catalog      *Catalog
+	writes       []raftlog.Write
+	changedPages []ids.ShardID
 }
 
 // Get is Catalog.Get, and sees the batch's own changes.
-func (b *Batch) Get(shard ids.ShardID) *statepb.Catalog { return b.catalog.records[shard] }
+func (b *Batch) Get(shard ids.ShardID) *statepb.Catalog { return b.catalog.getRecord(shard) }
 
 // GetIdentity is Catalog.Identity, and sees the batch's own changes.
 func (b *Batch) GetIdentity() *statepb.Identity { return b.catalog.identity }
@@ -129,6 +155,7 @@ func (b *Batch) Edit(shard ids.ShardID, edit func(*statepb.Catalog)) {
 	}
 	record.FormatVersion = formatVersion
 	b.catalog.records[shard] = record
+	delete(b.catalog.successors, shard)
 	metadata, _ := record.MarshalVT() // cannot fail
 	b.Write(raftlog.Write{Shard: shard, Metadata: metadata})
 }

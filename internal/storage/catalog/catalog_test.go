@@ -143,3 +143,29 @@ func TestLoadRefusesNewerAndMalformedRecords(t *testing.T) {
 		require.ErrorContains(t, err, test.message)
 	}
 }
+
+func TestCompactedTombstonesOutlastRestartsAndCheckpoints(t *testing.T) {
+	const firstShard, shardCount = shardsPerPage - 500, 3000
+	states := []statepb.Catalog_State{statepb.Catalog_STATE_RETIRED, statepb.Catalog_STATE_REMOVED, statepb.Catalog_STATE_UNSPECIFIED}
+	f, lastShard := openFixture(t, 1, sim.NewDisk()), ids.ShardID(firstShard+shardCount)
+	for shard := ids.ShardID(firstShard); shard < lastShard; shard++ {
+		f.updateDurably(func(batch *Batch) {
+			if state := states[shard%3]; state != statepb.Catalog_STATE_UNSPECIFIED {
+				batch.Create(newRecord(shard, state), ids.EntryID{Term: 1, Index: 1})
+				batch.CompactTombstone(shard)
+			}
+			batch.DeleteSuccessor(shard)
+			batch.AddSuccessor(&pb.Shard{Id: uint64(shard + 1), Generation: 1})
+		})
+	}
+	require.Less(t, f.log.UsedBytes(), int64(256<<10))
+	for _, f := range []fixture{f, openFixture(t, 1, f.disk.CloneAfterPowerLoss(f.scheduler.Rand()))} {
+		require.Empty(t, f.Shards())
+		require.Len(t, f.log.Shards(), 3, "two pages and a successor")
+		require.Len(t, f.ListDescriptors(), 1)
+		require.Nil(t, f.Get(lastShard))
+		for shard := ids.ShardID(firstShard); shard < lastShard; shard++ {
+			require.Equal(t, states[shard%3], f.Get(shard).GetState())
+		}
+	}
+}

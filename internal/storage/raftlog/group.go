@@ -83,6 +83,10 @@ func (g *Group) LastEntry() ids.EntryID {
 	return g.getEntryID(g.lastIndex())
 }
 
+func (g *Group) isEmpty() bool {
+	return g.Metadata() == nil && g.HardState() == HardState{} && g.LastEntry() == ids.EntryID{}
+}
+
 // BytesAfter returns the size of the live entries with an index above index.
 func (g *Group) BytesAfter(index ids.Index) int64 {
 	g.mu.Lock()

@@ -233,7 +233,7 @@ func (l *Log) scheduleCheckpoint() {
 }
 
 // Group returns the shard's group, which is empty if nothing was written to it.
-// The pointer stays valid.
+// The pointer stays valid until a Write with Clear and DeleteMetadata.
 func (l *Log) Group(shard ids.ShardID) *Group {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -241,13 +241,24 @@ func (l *Log) Group(shard ids.ShardID) *Group {
 }
 
 func (l *Log) getGroup(shard ids.ShardID) *Group {
-	i, found := slices.BinarySearchFunc(l.groups, shard, func(group *Group, shard ids.ShardID) int {
-		return cmp.Compare(group.shard, shard)
-	})
+	i, found := searchGroups(l.groups, shard)
 	if !found {
 		l.groups = slices.Insert(l.groups, i, &Group{log: l, shard: shard})
 	}
 	return l.groups[i]
+}
+
+func searchGroups(groups []*Group, shard ids.ShardID) (index int, found bool) {
+	return slices.BinarySearchFunc(groups, shard, func(group *Group, shard ids.ShardID) int { return cmp.Compare(group.shard, shard) })
+}
+
+// dropDeletedGroup forgets the group that the durable mutation m has deleted, unless a later one has changed it.
+func (l *Log) dropDeletedGroup(m *mutation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if index, found := searchGroups(l.groups, m.shard); found && l.groups[index].sequence == m.sequence && l.groups[index].isEmpty() {
+		l.groups = slices.Delete(l.groups, index, index+1)
+	}
 }
 
 func (l *Log) listGroups() []*Group {

@@ -1,8 +1,6 @@
 package raftlog
 
 import (
-	"slices"
-
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -43,6 +41,7 @@ func (l *Log) visitGroups(visit func(*Group)) {
 		}
 		last := groups[len(groups)-1]
 		groups = l.listGroups()
-		groups = groups[slices.Index(groups, last)+1:]
+		next, _ := searchGroups(groups, last.shard+1)
+		groups = groups[next:]
 	}
 }

@@ -71,6 +71,7 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 
+	l.groups = slices.DeleteFunc(l.groups, (*Group).isEmpty)
 	w := l.writer
 	if w.file, err = s.openForWriting(r.end.Segment); err != nil {
 		return err
