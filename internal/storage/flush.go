@@ -10,6 +10,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/maxprocs"
 	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
@@ -91,6 +92,8 @@ func (s *Store) startFlushLocked() {
 		limiter := &s.engine.largeFlushes
 		if attempt.tables.ByteCount*int64(1+attempt.tables.Attachment.siblingCount) <= maxSmallFlushBytes {
 			limiter = &s.engine.smallFlushes
+		} else {
+			maxprocs.AnnounceBurst()
 		}
 		limiter.start(func() { s.runFlush(attempt) })
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/rounds"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/platform/maxprocs"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -33,6 +34,7 @@ type frameLoops struct {
 func newFrameLoops(getNode func() Node, pacer *rounds.Pacer, cork *rounds.Cork) frameLoops {
 	execute := func(requests kv.RequestBatch, responder Responder) {
 		node := getNode()
+		maxprocs.CountRequests(requests.Len())
 		pacer.CountRequests(requests.Len(), func(index int) ids.ShardID {
 			if key, isValid := requests.GetFirstKey(index); isValid {
 				return node.Routes().Lookup(key).GetShard().ShardID()

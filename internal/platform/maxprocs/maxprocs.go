@@ -35,6 +35,7 @@ func FollowLoad(ctx context.Context) {
 	var s scaler
 	var cycle gcCycle
 	for ctx.Err() == nil {
+		requests.endSample(IsLimited())
 		s.update(sample{time.Now(), cputime.Read(), runqueue.ReadDelays()}, runtime.GOMAXPROCS(0))
 		// GOMAXPROCS cannot change during a collection, so this starts each one without a limit.
 		if cycle.update(); s.limit != 0 && cycle.isEnding() {
@@ -44,7 +45,12 @@ func FollowLoad(ctx context.Context) {
 			s.discardSamples()
 		}
 		setLimit(s.limit)
-		time.Sleep(s.getSampleInterval())
+		select {
+		case <-time.After(s.getSampleInterval()):
+		case <-bursts:
+			s.liftLimit(time.Now())
+			s.discardSamples()
+		}
 	}
 }
 

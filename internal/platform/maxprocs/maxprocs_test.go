@@ -41,3 +41,28 @@ func TestCycleIsEndingBeforeRuntimeCollects(t *testing.T) {
 	}
 	runtime.KeepAlive(liveHeap)
 }
+
+func TestOnlyAbruptRiseOfRequestsIsBurst(t *testing.T) {
+	var counter requestCounter
+	counter.endSample(false)
+	assert.False(t, counter.addRequests(1000), "the previous sample has no count")
+	counter.endSample(true)
+	assert.False(t, counter.addRequests(2000), "a sample can hold two rounds")
+	counter.endSample(true)
+	assert.False(t, counter.addRequests(40))
+	counter.endSample(true)
+	assert.False(t, counter.addRequests(500))
+	assert.True(t, counter.addRequests(500))
+}
+
+func TestBurstIsAnnouncedOnlyUnderLimit(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	AnnounceBurst()
+	require.Empty(t, bursts)
+	setLimit(1)
+	defer setLimit(0)
+	AnnounceBurst()
+	AnnounceBurst()
+	require.Len(t, bursts, 1)
+	<-bursts
+}

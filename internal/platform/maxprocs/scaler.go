@@ -21,6 +21,8 @@ const (
 	repeatInterval, maxFloorDuration = time.Second, 4 * time.Second
 	// A process that uses under minUsedCores has nothing to save, and gets no limit.
 	minUsedCores = 0.05
+	// A higher limit saves under a tenth of the CPU, and each flush or collection that meets it delays requests.
+	maxLimit = 3
 )
 
 // sample holds cumulative readings.
@@ -94,7 +96,7 @@ func (s *scaler) lowerLimit(latest sample, processorCount int) {
 	}
 	if usedCores < minUsedCores {
 		s.limit = 0
-	} else if neededCount < processorCount && latest.delays.GetP99Since(s.windowStart.delays) < maxDelay/2 {
+	} else if neededCount < min(processorCount, maxLimit+1) && latest.delays.GetP99Since(s.windowStart.delays) < maxDelay/2 {
 		s.limit = neededCount
 	}
 }

@@ -116,3 +116,13 @@ func TestIdleProcessLosesLimit(t *testing.T) {
 	model.runFor(time.Second, newSteadyLoad(0))
 	assert.Zero(t, model.limit)
 }
+
+func TestProcessThatNeedsManyCoresGetsNoLimit(t *testing.T) {
+	var s scaler
+	delays := &runqueue.Delays{Counts: []uint64{0}, Buckets: []float64{0, 1}}
+	s.update(sample{time.Unix(0, 0), 0, delays}, 16)
+	s.update(sample{time.Unix(1, 0), 3 * time.Second, delays}, 16)
+	assert.Zero(t, s.limit)
+	s.update(sample{time.Unix(2, 0), 5 * time.Second, delays}, 16)
+	assert.Equal(t, maxLimit, s.limit)
+}
