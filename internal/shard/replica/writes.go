@@ -35,6 +35,9 @@ type writePipeline struct {
 	// account is charged for the Pipeline, whose own limits hold for each shard.
 	account    *budget.Account
 	isTimerSet bool
+	// isYielding puts the queue's waiting tasks between two entries of a backlog. The first is then
+	// replicated, and further rows are fetched, while the second is evaluated.
+	isYielding bool
 	// windowShard is the descriptor by whose voters the Pipeline shares a window.
 	windowShard *pb.Shard
 	// lastFetchBytes estimates what the next fetch copies.
@@ -66,8 +69,9 @@ func (w *writePipeline) proposeAndFetch() {
 	w.SetRetryLimit(l.replica.applier.retryAccount.GetLimitBytes())
 	// The queue refuses those that have expired, and the others are fetched again.
 	w.queue.Requeue(w.RemoveFetched(l.now))
-	for l.canPropose() && w.isProposalDue() && w.proposeEntry() {
-		continue
+	if !w.isYielding && w.isProposalDue() && w.proposeEntry() && w.HasFinishedFetches() {
+		w.isYielding = true
+		l.replica.post(func() { w.isYielding = false })
 	}
 	w.ReleaseApplied(l.replica.applied.Entry.Index)
 	w.startFetches()

@@ -275,6 +275,9 @@ func (p *Pipeline[C]) IsFlowing(now time.Duration) bool { return p.pacer.isFlowi
 // HasFetches reports whether a fetch is running or unevaluated.
 func (p *Pipeline[C]) HasFetches() bool { return len(p.fetches) > 0 }
 
+// HasFinishedFetches reports whether a fetch awaits its evaluation.
+func (p *Pipeline[C]) HasFinishedFetches() bool { return len(p.fetches) > p.runningCount }
+
 // HasRunningFetches reports whether a fetch waits for the store.
 func (p *Pipeline[C]) HasRunningFetches() bool { return p.runningCount > 0 }
 
