@@ -20,13 +20,14 @@ const (
 	// A value serves the conflicts of valueReuseDuration, and each one's retries for at most valueRetryDuration.
 	// A later deadline would keep every generation that the session passes through.
 	valueReuseDuration, valueRetryDuration = 2 * time.Second, 10 * time.Second
-	// maxIndexedValueCount bounds the leader's index, which no pool covers.
-	maxIndexedValueCount = 1024
+	// indexSlotBits bounds the leader's index, which no pool covers.
+	indexSlotBits = 10
 )
 
 // conflictValueCache is the leader's state for the session of conflictValuesClient.
 type conflictValueCache struct {
-	index map[versionedKey]cachedValue
+	// index is direct-mapped. It is nil until a conflict needs it.
+	index *[1 << indexSlotBits]cachedValue
 	// loggedBytes is cumulative.
 	loggedBytes int
 	// creditBytes of values may be logged. Each written value adds its size, because a
@@ -46,14 +47,25 @@ type versionedKey struct {
 }
 
 type cachedValue struct {
+	key      versionedKey
 	sequence uint64
 	deadline ids.Timestamp
 	// endBytes is loggedBytes after this value.
 	endBytes int
 }
 
-// cacheConflictValue returns the sequence that holds current, or zero if there is no room or credit for it.
-func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestamp) uint64 {
+// getSlot does not use keyHash, whose seed would make the log differ between runs of a simulation.
+// Only the records of one write share a version, and their keys mostly differ at the end.
+func (c *conflictValueCache) getSlot(userKey []byte, version uint64) *cachedValue {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	if c.index == nil {
+		c.index = new([1 << indexSlotBits]cachedValue)
+	}
+	return &c.index[(version<<8+uint64(userKey[len(userKey)-1]))*goldenRatio>>(64-indexSlotBits)]
+}
+
+// cacheConflictValue returns the sequence that holds current, whose key has hash, or zero if there is no room or credit for it.
+func (e *Evaluator) cacheConflictValue(current *pb.Record, hash keyHash, deadline ids.Timestamp) uint64 {
 	c, now, limitBytes := &e.conflictValues, e.entry.LogTime, maxValueCacheBytes
 	if e.maxRetryBytes > 0 {
 		limitBytes = min(limitBytes, e.maxRetryBytes/8)
@@ -62,9 +74,10 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestam
 	if s == nil {
 		s = &session{}
 	}
-	key, deadline := versionedKey{hashKey(current.Key).hash, current.Version}, min(deadline, now.Add(valueRetryDuration))
+	key, deadline := versionedKey{hash, current.Version}, min(deadline, now.Add(valueRetryDuration))
+	cached := c.getSlot(current.Key, current.Version)
 	// A value in the older half of the cache could be evicted before the retry.
-	if cached := c.index[key]; cached.deadline >= deadline && cached.sequence >= s.watermark && c.loggedBytes-cached.endBytes < limitBytes/2 {
+	if cached.key == key && cached.deadline >= deadline && cached.sequence >= s.watermark && c.loggedBytes-cached.endBytes < limitBytes/2 {
 		return cached.sequence
 	}
 
@@ -89,12 +102,7 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, deadline ids.Timestam
 	watermark := s.findEvictingWatermark(s.byteCount + resultBytes - limitBytes)
 	e.retries.add(conflictValuesClient, watermark, stored)
 	e.entry.addResult(conflictValuesClient, watermark, stored)
-	if c.index == nil {
-		c.index = make(map[versionedKey]cachedValue)
-	} else if len(c.index) >= maxIndexedValueCount {
-		clear(c.index)
-	}
-	c.index[key] = cachedValue{stored.sequence, stored.deadline, c.loggedBytes}
+	*cached = cachedValue{key, stored.sequence, stored.deadline, c.loggedBytes}
 	return stored.sequence
 }
 

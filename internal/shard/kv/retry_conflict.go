@@ -64,10 +64,11 @@ func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result
 	case write.idempotency != nil: // Its row has the value.
 		return newResultWithoutValue(response, conflictValueOmitted, 0)
 	}
-	reference := e.cacheConflictValue(response.Current, write.id.deadline)
 	if index := write.findCondition(response.Current.Key); index >= 0 && write.isPlain() && e.clusterVersion.Allows(ids.FeatureConditionResults) {
+		reference := e.cacheConflictValue(response.Current, write.conditions[index].hash, write.id.deadline)
 		return e.detail.newConditionResult(index, response.Current, reference)
 	}
+	reference := e.cacheConflictValue(response.Current, hashKey(response.Current.Key).hash, write.id.deadline)
 	return newResultWithoutValue(response, conflictValueOmitted, reference)
 }
 
