@@ -89,6 +89,7 @@ type Evaluator struct {
 	// Scratch space.
 	storeKey []byte
 	detail   detailBuffer
+	counters counterChunk
 	// emptyResponse is nil, or ready for the next evaluation.
 	emptyResponse *pb.Response
 	// staged holds the outcome of each mutation, while a later one may still conflict.

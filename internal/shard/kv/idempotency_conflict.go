@@ -114,7 +114,7 @@ func (w *Write) predictConflict(logTime ids.Timestamp) *pb.Record {
 		for !mutations[0].readsRecord() {
 			mutations = mutations[1:]
 		}
-		if !mutations[0].modifyRecord(current, &record{}, &pb.Response{}) {
+		if !mutations[0].modifyRecord(current, &record{}, &pb.Response{}, new(make(counterChunk, 0, maxCounterBytes))) {
 			return current.toProto(mutations[0].key)
 		}
 		mutations = mutations[1:]

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"slices"
-	"strconv"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -61,7 +60,7 @@ func (e *Evaluator) stageMutations(write *Write, version ids.Version, response *
 			next = record{}
 		case m.readsRecord():
 			current := e.getRecord(m.hashedKey, &operands[0])
-			if !m.modifyRecord(e.getStaged(write, m.key, current), &next, response) {
+			if !m.modifyRecord(e.getStaged(write, m.key, current), &next, response, &e.counters) {
 				setConflict(m.key, current)
 				return len(write.conditions) + index
 			}
@@ -105,7 +104,7 @@ func (c *condition) isMetBy(current record) bool {
 
 // modifyRecord completes next for a mutation that reads current, and returns
 // false on a conflict.
-func (m *mutation) modifyRecord(current record, next *record, response *pb.Response) bool {
+func (m *mutation) modifyRecord(current record, next *record, response *pb.Response, counters *counterChunk) bool {
 	switch m.kind {
 	case pb.Mutation_KIND_SET_TTL:
 		next.value = current.value
@@ -123,19 +122,10 @@ func (m *mutation) modifyRecord(current record, next *record, response *pb.Respo
 	if overflowed || m.hasMin && sum < m.min || m.hasMax && sum > m.max {
 		return false
 	}
-	next.value = strconv.AppendInt(nil, sum, 10)
+	next.value = counters.formatCounter(sum)
 	if m.ttlMs == 0 {
 		next.expiry = current.expiry
 	}
 	response.Counters = append(response.Counters, sum)
 	return true
-}
-
-// parseCounter takes an absent record as 0.
-func (r record) parseCounter() (counter int64, isCounter bool) {
-	if !r.isPresent() {
-		return 0, true
-	}
-	counter, err := strconv.ParseInt(string(r.value), 10, 64)
-	return counter, err == nil
 }
