@@ -38,6 +38,8 @@ type Write struct {
 	idempotency *idempotencyRow
 	// watched has the records in watched ranges that the write may replace.
 	watched []watchedRecord
+	// storedConflict is nil unless prepareConflict has set it.
+	storedConflict *pb.Record
 	// copiesValue spares EstimateCopiedBytes the cache misses of a look at the mutations.
 	copiesValue bool
 }
@@ -156,6 +158,7 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 			break
 		}
 	}
+	write.prepareConflict(logTime)
 	// An oversized transaction may still have a stored result to replay.
 	if txn := write.request.GetTxn(); txn != nil {
 		write.idempotency = newIdempotencyRow(txn)

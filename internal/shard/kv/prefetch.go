@@ -17,6 +17,7 @@ func (e *Evaluator) Prefetch(writes []Write) {
 	for index := range writes {
 		prefetch.Object(writes[index].PreparedWrite)
 		prefetch.Slice(limitOperands(writes[index].operands))
+		prefetch.Object(writes[index].storedConflict)
 	}
 	clients := make([]clientID, 0, MaxPrefetchCount)
 	for index := range writes {

@@ -36,13 +36,13 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 // stageMutations sets the response's outcome and results, and e.staged. For a conflict,
 // it returns the index of the failed operation among the conditions and then the mutations.
 func (e *Evaluator) stageMutations(write *Write, version ids.Version, response *pb.Response) (conflictIndex int) {
-	setConflict := func(key []byte, current record) {
-		response.Outcome, response.Current, response.Counters, response.Records = pb.Outcome_OUTCOME_CONFLICT, current.toProto(key), nil, nil
+	setConflict := func(current *pb.Record) {
+		response.Outcome, response.Current, response.Counters, response.Records = pb.Outcome_OUTCOME_CONFLICT, current, nil, nil
 	}
 	for index := range write.conditions {
 		c := &write.conditions[index]
 		if current := e.getRecord(c.hashedKey, &write.operands[index]); !c.isMetBy(current) {
-			setConflict(c.key, current)
+			setConflict(write.reportConflict(index, current))
 			return index
 		}
 	}
@@ -61,7 +61,7 @@ func (e *Evaluator) stageMutations(write *Write, version ids.Version, response *
 		case m.readsRecord():
 			current := e.getRecord(m.hashedKey, &operands[0])
 			if !m.modifyRecord(e.getStaged(write, m.key, current), &next, response, &e.counters) {
-				setConflict(m.key, current)
+				setConflict(current.toProto(m.key))
 				return len(write.conditions) + index
 			}
 			keptBytes, operands = keptBytes+len(next.value), operands[1:]
@@ -73,6 +73,25 @@ func (e *Evaluator) stageMutations(write *Write, version ids.Version, response *
 		setRejection(oversizedOperands, response)
 	}
 	return 0
+}
+
+// prepareConflict builds the conflict that a plain write has if its first condition's row does not change.
+// That takes the allocation of most failed holds out of the ordered step.
+func (w *Write) prepareConflict(logTime ids.Timestamp) {
+	if w.isPlain() && len(w.conditions) > 0 && w.droppedBytes == nil {
+		if stored := w.operands[0].asOf(logTime); stored.isPresent() && !w.conditions[0].isMetBy(stored) {
+			w.storedConflict = stored.toProto(w.conditions[0].key)
+		}
+	}
+}
+
+// reportConflict returns current as the record of a failed condition.
+func (w *Write) reportConflict(conditionIndex int, current record) *pb.Record {
+	if stored := &w.operands[0]; conditionIndex == 0 && w.storedConflict != nil &&
+		current.version == stored.version && current.expiry == stored.expiry && bytes.Equal(current.value, stored.value) {
+		return w.storedConflict
+	}
+	return current.toProto(w.conditions[conditionIndex].key)
 }
 
 func (e *Evaluator) getRecord(key hashedKey, fetched *record) record {
