@@ -84,3 +84,10 @@ Two questions. Which of two changes to the rounds lowers the packets and CPU of 
 ## Direct connections on the fleet
 
 The question: 80 to 90% of the background load took a gateway's hop, because its clients were just under the bound for direct connections. With a lower bound, and rounds that grow while packets queue, does the fleet have the headroom to lose a zone?
+
+With TLS, disks at 125 MiB/s, shards of 128 MiB and 150 s, **no request failed** through the surge, the power cut inside the split and the zone's loss. The sale's worst second was 1.4 s, at the power cut, and other shards' 2.1 s, after the zone's loss. The rule that lengthens rounds never fired, so the base load was also run with fixed rounds, for 20 s each:
+
+| Rounds | CPU for a write | Busy cores of a machine | Other shards' median; p99 |
+|---|---|---|---|
+| As before | 84 us | 1.72 | 18 to 34; 118 ms |
+| 32 ms | 56 us | 1.33 | 29 to 37; 132 ms |
