@@ -88,8 +88,10 @@ func (n *Node) tickReplicas(interval time.Duration) {
 
 // measureFreeBytes blocks on I/O. If that fails, it returns the last reading.
 func (n *Node) measureFreeBytes() int64 {
+	logBytes := n.shared.Log.GetWrittenBytes()
 	if usage, err := n.shared.FS.GetDiskUsage(string(n.shared.Layout)); err == nil {
 		n.diskFreeBytes.Store(int64(usage.AvailBytes))
+		n.shared.LogBytesAtDiskReading.Store(logBytes)
 		n.diskTotalBytes.Store(int64(usage.TotalBytes))
 	}
 	return n.diskFreeBytes.Load()

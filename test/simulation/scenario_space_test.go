@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -98,6 +99,24 @@ func (s *scenario) exhaustFollower(freeBytes int64, liveCount int) {
 	for index := liveCount; index < largeRowCount; index++ {
 		s.executeThrough(s.leader, newDelete(fmt.Sprint("document", index, "#")))
 	}
+}
+
+// The follower could receive the whole backlog between two readings of its free space.
+func TestCatchUpLeavesSpaceForTheLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const appendReserveBytes = smallReserveBytes * replica.AppendReserveShare
+		appends := s.Network.Drop(matchShards(s.parentID).and(hasEntries).and(func(p *Packet) bool { return p.To == s.follower }))
+		for index := range 2 * largeRowCount {
+			s.put(fmt.Sprint("document", index, "#"), strings.Repeat("x", largeRowBytes))
+		}
+		defer s.follower.FillDisk(appendReserveBytes + largeRowBytes)()
+		s.RunFor(time.Second)
+		appends.Release()
+		s.RunFor(3 * time.Second)
+		usage, err := s.follower.Disk.GetDiskUsage("")
+		s.NoError(err)
+		s.Greater(usage.AvailBytes, uint64(appendReserveBytes/2))
+	}, withNodeOptions(withSmallReserve))
 }
 
 func TestExhaustedFollowerTakesOnlyASmallerSnapshot(t *testing.T) {

@@ -61,6 +61,13 @@ func (s *Shared) HasFreeReserve(share float64) bool {
 	return s.Host.GetResourceSignals().DiskFreeBytes >= s.GetReserveBytes(share)
 }
 
+// estimateFreeBytes deducts what the log has accepted since the last reading of the disk. A follower that
+// catches up can receive its whole reserve between two readings, and a log without space can record no deletion.
+func (s *Shared) estimateFreeBytes() int64 {
+	acceptedBytes := s.Log.PendingBytes() + s.Log.GetWrittenBytes() - s.LogBytesAtDiskReading.Load()
+	return s.Host.GetResourceSignals().DiskFreeBytes - acceptedBytes
+}
+
 // checkDiskSpace returns the failure, or nil, of a write that may add rows. canDelete exempts one that only deletes.
 func (l *leader) checkDiskSpace() (failure *pb.Failure, canDelete bool) {
 	switch {
@@ -111,7 +118,8 @@ type appendRefusal struct {
 // commit before. The last are few, because the leader admits no more of them.
 func (g *group) hasDiskSpaceFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
-	if hasSpace := shared.HasFreeReserve(AppendReserveShare); hasSpace || !shared.HasFreeReserve(ReclaimReserveShare) {
+	freeBytes := shared.estimateFreeBytes()
+	if hasSpace := freeBytes >= shared.GetReserveBytes(AppendReserveShare); hasSpace || freeBytes < shared.GetReserveBytes(ReclaimReserveShare) {
 		return hasSpace
 	}
 	if g.replica.shardID == ids.SystemShard || !slices.ContainsFunc(message.Entries, addsRows) ||

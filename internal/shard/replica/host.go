@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,6 +53,9 @@ type Shared struct {
 	ReadSchedulers ReadSchedulers
 	FetchScheduler *admission.Scheduler
 	WriteScheduler writepipeline.Scheduler
+
+	// LogBytesAtDiskReading is Log.GetWrittenBytes from just before the latest reading of the free space.
+	LogBytesAtDiskReading atomic.Int64
 
 	// splitSpaceMutex makes a split's space check and its reservation atomic.
 	splitSpaceMutex sync.Mutex

@@ -27,3 +27,6 @@ func (s *syncStats) recordSync(byteCount int, duration time.Duration) {
 func (l *Log) Stats() Stats {
 	return Stats{WrittenBytes: l.stats.writtenBytes.Load(), SyncDurations: l.stats.durations.Read()}
 }
+
+// GetWrittenBytes is Stats.WrittenBytes.
+func (l *Log) GetWrittenBytes() int64 { return int64(l.stats.writtenBytes.Load()) }
