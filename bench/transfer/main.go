@@ -29,6 +29,7 @@ var (
 	roundTrip    = flag.Duration("round-trip", 3*time.Millisecond, "delay of the proxy, in both directions together")
 	coreLists    = flag.String("cores", "", "for taskset: the cores of each node and of the command, such as 0-3/4-7/8-11/12-15")
 	memoryLimit  = flag.String("memory-limit", "16GiB", "memory of each node")
+	probesInside = flag.Bool("probe-inside", false, "let the other client write between the loaded keys")
 	measuresCopy = flag.Bool("backup", false, "also time a backup, and its restore into another cluster")
 	backupURL    = flag.String("s3", "", "s3://BUCKET/PREFIX under which each backup is written and left, in place of -directory")
 )

@@ -15,6 +15,14 @@ import (
 
 const probeInterval = 10 * time.Millisecond
 
+// drawProbeKey returns the start of a shard. A key inside the loaded ranges makes their tables overlap, and so causes compactions.
+func drawProbeKey() string {
+	if *probesInside {
+		return formatSection(rand.IntN(sectionCount)) + "probe"
+	}
+	return formatSection(rand.IntN(*shardCount) * sectionCount / *shardCount)
+}
+
 // startProbe acts as another client, which deletes absent keys in an open loop. stop describes their latency.
 func startProbe(endpoints []string) (stop func() string) {
 	var group errgroup.Group
@@ -26,7 +34,7 @@ func startProbe(endpoints []string) (stop func() string) {
 		for ; err == nil && ctx.Err() == nil; time.Sleep(probeInterval) {
 			group.Go(func() error {
 				startedAt := time.Now()
-				err := store.Delete(context.Background(), formatSection(rand.IntN(sectionCount))+"probe")
+				err := store.Delete(context.Background(), drawProbeKey())
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies = append(latencies, time.Since(startedAt).Round(time.Millisecond))
