@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
@@ -28,9 +26,9 @@ type rowRewriter struct {
 	deletions memtable.SpanCursor
 	// nextKey is the first store key that has not been written.
 	nextKey    []byte
-	table      *sstable.Writer // nil between tables
+	table      *tablefile.Encoder // nil between tables
 	tableEnd   []byte
-	content    *tablefile.Buffer
+	content    *bytes.Buffer
 	tableCount int
 }
 
@@ -65,11 +63,7 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fi
 			w.nextKey, isLast = bytes.Clone(key), false
 			return false
 		}
-		if stepBytes += len(key) + len(value); len(value) == 0 {
-			writeErr = w.table.Delete(key)
-		} else {
-			writeErr = w.table.Set(key, value)
-		}
+		stepBytes, writeErr = stepBytes+len(key)+len(value), w.table.AddRow(key, value)
 		return writeErr == nil
 	})
 	if err = errors.Join(err, writeErr); err != nil {
@@ -80,13 +74,13 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fi
 			w.startTable(w.deletions.GetLowestKey(nil), buffers.take(w.bufferBytes))
 		}
 	}
-	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || len(w.content.Data) >= w.targetBytes) {
+	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || w.table.GetByteCount() >= int64(w.targetBytes)) {
 		end := slices.MinFunc([][]byte{w.nextKey, w.tableEnd}, bytes.Compare)
-		err = errors.Join(w.deletions.TakeAll(end, w.table.DeleteRange), w.table.Close())
-		data := w.content.Data
+		err = errors.Join(w.deletions.TakeAll(end, w.table.DeleteRange), w.table.Finish())
+		data := w.content.Bytes()
 		if len(data) < cap(data)/2 { // Many small tables may be unread.
 			data = bytes.Clone(data)
-			buffers.put(w.content.Data)
+			buffers.put(w.content.Bytes())
 		}
 		name, content = fmt.Sprint(unflushedPrefix, w.tableCount), buffers.newContent(data)
 		w.table, w.content, w.tableCount = nil, nil, w.tableCount+1
@@ -102,12 +96,12 @@ func (w *rowRewriter) startTable(firstKey, buffer []byte) {
 	if w.tableEnd = []byte{firstKey[0] + 1}; len(w.bounds) > 0 && bytes.Compare(w.bounds[0], w.tableEnd) < 0 {
 		w.tableEnd = w.bounds[0]
 	}
-	w.content = &tablefile.Buffer{Data: buffer}
-	w.table = sstable.NewWriter(w.content, w.snapshot.files.store.db.Tables.GetWriterOptions(w.mustCompress))
+	w.content = bytes.NewBuffer(buffer)
+	w.table = tablefile.NewEncoder(w.content, w.snapshot.files.store.db.Tables.GetWriterOptions(w.mustCompress))
 }
 
 func (w *rowRewriter) close() {
 	if w.table != nil {
-		_ = w.table.Close() // it is discarded
+		_ = w.table.Finish() // it is discarded
 	}
 }

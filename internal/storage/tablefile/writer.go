@@ -58,51 +58,47 @@ func (f *Factory) CreateWithOptions(fs vfs.FS, path string, options sstable.Writ
 	if err != nil {
 		return nil, err
 	}
-	buffered := newBufferedFile(&headroomFile{File: created, fs: fs, path: path})
-	file := &tableFile{file: vfs.NewSyncingFile(buffered, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
+	file := vfs.NewSyncingFile(&headroomFile{File: created, fs: fs, path: path}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	return &Writer{
-		table: sstable.NewWriter(file, options), file: file, skipCount: &f.skipCount,
+		table: NewEncoder(file, options), file: file, skipCount: &f.skipCount,
 		isCompressed: options.Compression != sstable.NoCompression,
 	}, nil
 }
 
 // Writer writes one table file.
 type Writer struct {
-	table        *sstable.Writer
-	file         *tableFile
-	skipCount    *atomic.Int64
-	isCompressed bool
-	valueBytes   int64
+	table                    *Encoder
+	file                     vfs.File
+	skipCount                *atomic.Int64
+	isCompressed, isFinished bool
+	valueBytes               int64
 }
 
 // Add appends a row, or a deletion if value is empty. Keys must increase.
 func (w *Writer) Add(storeKey, value []byte) error {
-	if len(value) == 0 {
-		return w.table.Delete(storeKey)
-	}
 	w.valueBytes += int64(len(value))
-	return w.table.Set(storeKey, value)
+	return w.table.AddRow(storeKey, value)
 }
 
 // DeleteRange appends a tombstone that hides the rows of older tables in [start, end), and none of this one. Ranges must increase.
 func (w *Writer) DeleteRange(start, end []byte) error { return w.table.DeleteRange(start, end) }
 
 // ByteCount returns the bytes written so far, without the unfinished block.
-func (w *Writer) ByteCount() int64 { return w.file.byteCount }
+func (w *Writer) ByteCount() int64 { return w.table.GetByteCount() }
 
 // Close completes and syncs the file, but not its directory. It must be
 // called once, even after an error.
 func (w *Writer) Close() error {
-	return errors.Join(w.Finish(), w.file.file.Sync(), w.file.file.Close())
+	return errors.Join(w.Finish(), w.file.Sync(), w.file.Close())
 }
 
 // Finish ends the rows. Only its first call has an effect.
 func (w *Writer) Finish() error {
-	if w.table == nil {
+	if w.isFinished {
 		return nil
 	}
-	err := w.table.Close()
-	w.table = nil
+	err := w.table.Finish()
+	w.isFinished = true
 	// A table may also be larger than its values because they are small, whether or not they shrink.
 	if !w.isCompressed {
 		w.skipCount.Add(-1)
@@ -111,18 +107,3 @@ func (w *Writer) Finish() error {
 	}
 	return err
 }
-
-// tableFile implements objstorage.Writable. Writer.Close syncs and closes it.
-type tableFile struct {
-	file      vfs.File
-	byteCount int64
-}
-
-func (f *tableFile) Write(data []byte) error {
-	f.byteCount += int64(len(data))
-	_, err := f.file.Write(data)
-	return err
-}
-
-func (*tableFile) Finish() error { return nil }
-func (*tableFile) Abort()        {}

@@ -2,6 +2,7 @@ package tableindex
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -29,9 +30,14 @@ func (FilterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
 }
 
 // NewWriter implements pebble.FilterPolicy.
-func (FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return &filterWriter{} }
+func (FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
+	return &filterWriter{*hashBuffers.Get().(*[]uint64)}
+}
 
+// filterWriter takes its hashes from hashBuffers, which spares each table their growth.
 type filterWriter struct{ hashes []uint64 }
+
+var hashBuffers = sync.Pool{New: func() any { return new([]uint64) }}
 
 func (w *filterWriter) AddKey(key []byte) { w.hashes = append(w.hashes, xxhash.Sum64(key)) }
 
@@ -39,13 +45,13 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 	start, lineCount := len(buffer), len(w.hashes)*filterBitsPerKey/(8*lineBytes)+1
 	buffer = append(buffer, make([]byte, lineCount*lineBytes)...)
 	for _, hash := range w.hashes {
-		p := newProbe(hash)
-		line := p.selectLine(buffer[start:])
-		for index, mask := range p.masks {
-			binary.LittleEndian.PutUint64(line[8*index:], binary.LittleEndian.Uint64(line[8*index:])|mask)
+		line, bits := (*[lineBytes]byte)(buffer[start+getLineOffset(hash>>32, lineCount*lineBytes):]), getBitIndexes(hash)
+		for offset := 0; offset < lineBytes; offset, bits = offset+8, bits>>6 {
+			line[offset+int(bits>>3&7)] |= 1 << (bits & 7)
 		}
 	}
-	w.hashes = w.hashes[:0]
+	hashBuffers.Put(new(w.hashes[:0]))
+	w.hashes = nil
 	return buffer
 }
 
@@ -57,15 +63,20 @@ type probe struct {
 
 func newProbe(hash uint64) (p probe) {
 	p.lineFraction = hash >> 32
-	bits := hash * 0x9e3779b97f4a7c15 >> 16
+	bits := getBitIndexes(hash)
 	for index := range p.masks {
 		p.masks[index], bits = 1<<(bits&63), bits>>6
 	}
 	return p
 }
 
-func (p *probe) getLineOffset(filterBytes int) int {
-	return int(p.lineFraction * uint64(filterBytes/lineBytes) >> 32 * lineBytes)
+// getBitIndexes returns six bits for each word of a line.
+func getBitIndexes(hash uint64) uint64 { return hash * 0x9e3779b97f4a7c15 >> 16 }
+
+func (p *probe) getLineOffset(filterBytes int) int { return getLineOffset(p.lineFraction, filterBytes) }
+
+func getLineOffset(lineFraction uint64, filterBytes int) int {
+	return int(lineFraction * uint64(filterBytes/lineBytes) >> 32 * lineBytes)
 }
 
 func (p *probe) selectLine(filter []byte) *[lineBytes]byte {
