@@ -44,3 +44,24 @@ func TestFlushSeparatesTheAscendingRangesOfALoad(t *testing.T) {
 	}
 	require.Equal(t, expected, recorder.firstKeys)
 }
+
+func TestIsSpanEmptyPassesOnlyFewDeletions(t *testing.T) {
+	store := newThreadedNode(t, storage.Options{}).createStore()
+	var effects []byte
+	for _, key := range []string{"a", "b", "c"} {
+		effects = storage.AppendEffect(effects, keys.AppendRecordKey(nil, []byte(key)), nil, nil)
+	}
+	require.NoError(t, store.Apply(storage.AppendEffect(effects, keys.AppendRecordKey(nil, []byte("d")), nil, []byte{1}), storage.Mark{Index: 1}))
+	snapshot, err := store.Snapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	for _, test := range []struct {
+		end              string
+		maxDeletionCount int
+		expected         bool
+	}{{"d", 3, true}, {"d", 2, false}, {"e", 9, false}} {
+		isEmpty, err := snapshot.IsSpanEmpty(keys.Range{End: []byte(test.end)}.RecordSpan(), test.maxDeletionCount)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, isEmpty, test)
+	}
+}

@@ -136,12 +136,15 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 	prefetch.Bytes(effects[:min(len(effects), maxPrefetchedEffectBytes)])
 	var reservedKey []byte
 	var spanErr error
+	finder := runFinder{minRunBytes: int(s.engine.options.TableBytes / maxLoadedRunCount)}
 	err := RangeEffects(effects, func(key, value []byte) {
 		s.sampler.observeRow(key, value)
+		finder.observeRow(key, value)
 		if key[0] >= tablefile.RowSpan.End[0] {
 			reservedKey = key
 		}
 	}, func(span keys.Span) {
+		finder.finishRun()
 		if !keys.Range(recordSpan).Covers(keys.Range(span)) {
 			spanErr = fmt.Errorf("effect deletes %q, which is not a span of records", span)
 		}
@@ -153,7 +156,8 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 		return fmt.Errorf("effect has key %q, which is not below the state key", reservedKey)
 	}
 
-	_ = RangeEffects(effects, s.buffer.Put, s.buffer.DeleteSpan) // validated above
+	finder.finishRun()
+	s.putEffects(effects, finder.runs)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mark = mark

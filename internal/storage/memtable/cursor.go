@@ -13,18 +13,23 @@ const maxPrefetchedBytes = 512
 type Cursor struct {
 	views []View
 	end   []byte
-	heap  []*runCursor // a min-heap by key, then by viewIndex
+	heap  []*runCursor // a min-heap by key, then newest first
 
 	lastKey    []byte
 	batch      []cursorRow // the rows of batchArray that Next has not returned
 	batchArray [batchRowCount]cursorRow
-	// These are the key positions of the last two rows that Next has returned.
-	previousPosition, lastPosition position
+	// loaded follows batch.
+	loaded loadedRows
+	// These order the insertions of the last two rows that Next has returned.
+	previousOrder, lastOrder uint64
 }
 
+// runCursor has either positions or loaded.
 type runCursor struct {
-	key       []byte // the key at positions[0]
+	key       []byte // the key at positions[0], or at rowIndex in loaded[0]
 	positions []position
+	loaded    loadedRuns
+	rowIndex  int
 	viewIndex int
 }
 
@@ -44,9 +49,15 @@ func NewCursor(views []View, start, end []byte) *Cursor {
 				return
 			}
 			if key := view.table.loadKey(run[0]); bytes.Compare(key, end) < 0 {
-				c.heap = append(c.heap, &runCursor{key, run, viewIndex})
+				c.heap = append(c.heap, &runCursor{key: key, positions: run, viewIndex: viewIndex})
 			}
 		})
+		if len(view.loaded) > 0 {
+			run := &runCursor{loaded: view.loaded, viewIndex: viewIndex}
+			if run.seekLoaded(start); run.key != nil {
+				c.heap = append(c.heap, run)
+			}
+		}
 	}
 	for index := len(c.heap)/2 - 1; index >= 0; index-- {
 		c.siftDown(index)
@@ -56,23 +67,39 @@ func NewCursor(views []View, start, end []byte) *Cursor {
 
 // Next returns the next row, or a nil key after the last row.
 func (c *Cursor) Next() (key, value []byte) {
-	if len(c.batch) == 0 {
-		if c.fillBatch(); len(c.batch) == 0 {
-			return nil, nil
-		}
+	rows := &c.loaded
+	if len(c.batch) == 0 && rows.index == rows.endIndex {
+		c.fillBatch()
 	}
-	row := c.batch[0]
-	c.batch, c.previousPosition, c.lastPosition = c.batch[1:], c.lastPosition, row.keyPosition
-	return row.key, getPayload(row.version)
+	if len(c.batch) > 0 {
+		row := c.batch[0]
+		c.batch, c.previousOrder, c.lastOrder = c.batch[1:], c.lastOrder, getInsertionOrder(row.keyPosition)
+		return row.key, getPayload(row.version)
+	}
+	if rows.index == rows.endIndex {
+		return nil, nil
+	}
+	index := rows.index
+	rows.index, c.previousOrder, c.lastOrder = index+1, c.lastOrder, rows.run.insertionOrder+uint64(index)
+	return rows.run.getKey(index), rows.run.getValue(index)
 }
 
 // IsInInsertionOrder reports whether the last key of Next was inserted after the one before. It is arbitrary for keys of two views.
-func (c *Cursor) IsInInsertionOrder() bool { return c.lastPosition > c.previousPosition }
+func (c *Cursor) IsInInsertionOrder() bool { return c.lastOrder > c.previousOrder }
 
 func (c *Cursor) fillBatch() {
 	batch := c.batchArray[:0]
 	for len(batch) < batchRowCount && len(c.heap) > 0 && bytes.Compare(c.heap[0].key, c.end) < 0 {
 		minimum := c.heap[0]
+		if len(minimum.positions) == 0 {
+			if c.loaded = c.takeLoadedRows(); minimum.key == nil {
+				c.removeMinimum()
+			}
+			if c.siftDown(0); c.loaded.index < c.loaded.endIndex {
+				break
+			}
+			continue
+		}
 		view := &c.views[minimum.viewIndex]
 		stepCount := 1
 		// A run may hold keys that are newer than its view.
@@ -91,7 +118,7 @@ func (c *Cursor) fillBatch() {
 		if minimum.positions = minimum.positions[stepCount:]; len(minimum.positions) > 0 {
 			minimum.key = view.table.loadKey(minimum.positions[0])
 		} else {
-			c.heap[0], c.heap = c.heap[len(c.heap)-1], c.heap[:len(c.heap)-1]
+			c.removeMinimum()
 		}
 		c.siftDown(0)
 	}
@@ -120,6 +147,8 @@ func (c *Cursor) countHiddenKeys(run *runCursor, newest position) int {
 	return 0
 }
 
+func (c *Cursor) removeMinimum() { c.heap[0], c.heap = c.heap[len(c.heap)-1], c.heap[:len(c.heap)-1] }
+
 func (c *Cursor) siftDown(index int) {
 	for child := 2*index + 1; child < len(c.heap); index, child = child, 2*child+1 {
 		if child+1 < len(c.heap) && c.heap[child+1].precedes(c.heap[child]) {
@@ -134,5 +163,5 @@ func (c *Cursor) siftDown(index int) {
 
 func (r *runCursor) precedes(other *runCursor) bool {
 	order := bytes.Compare(r.key, other.key)
-	return order < 0 || order == 0 && r.viewIndex < other.viewIndex
+	return order < 0 || order == 0 && (r.viewIndex < other.viewIndex || r.viewIndex == other.viewIndex && len(r.positions) > 0)
 }

@@ -124,5 +124,5 @@ func (c *SpanCursor) TakeAll(limit []byte, visit func(start, end []byte) error) 
 // EstimateKeyCount returns the number of keys in span, whether or not they are hidden.
 func (v View) EstimateKeyCount(span keys.Span) (keyCount int) {
 	v.visitRuns(span.Start, span.End, func(run []position) { keyCount += v.table.countKeysBefore(run, span.End) })
-	return keyCount
+	return keyCount + v.loaded.countKeys(span)
 }

@@ -47,10 +47,13 @@ type Table struct {
 	versions arena
 	order    order
 	deleted  deletedSpans
+	loaded   loadedRuns
 
 	keyCount         int
 	expectedKeyCount int
 	deletedSpanBytes int64
+	loadedRowCount   int
+	loadedBytes      int64
 	batch            []pendingRow
 }
 
@@ -92,12 +95,12 @@ func New(expectedKeyCount int) *Table {
 	return t
 }
 
-// KeyCount returns the number of distinct keys, as of the last Commit.
+// KeyCount returns the number of distinct keys in the index, as of the last Commit.
 func (t *Table) KeyCount() int { return t.keyCount }
 
 // ByteCount returns the memory that the rows need, as of the last Commit.
 func (t *Table) ByteCount() int64 {
-	return t.keys.byteCount + t.versions.byteCount + int64(2*slotBytes*t.keyCount) + t.deletedSpanBytes
+	return t.keys.byteCount + t.versions.byteCount + int64(2*slotBytes*t.keyCount) + t.deletedSpanBytes + t.loadedBytes
 }
 
 // Put adds a version of key, which must not be empty and must not change
@@ -115,7 +118,10 @@ func (t *Table) Put(key, value []byte) {
 // Commit returns the view that includes every Put so far.
 func (t *Table) Commit() View {
 	t.indexBatch()
-	return View{table: t, keyCount: t.keyCount, lastKey: t.keys.last, lastVersion: t.versions.last, deleted: t.deleted}
+	return View{
+		table: t, keyCount: t.keyCount, lastKey: t.keys.last, lastVersion: t.versions.last,
+		deleted: t.deleted, loaded: t.loaded, loadedRowCount: t.loadedRowCount,
+	}
 }
 
 func (t *Table) indexBatch() {
@@ -212,10 +218,12 @@ type View struct {
 	keyCount             int
 	lastKey, lastVersion position
 	deleted              deletedSpans
+	loaded               loadedRuns
+	loadedRowCount       int
 }
 
-// KeyCount returns the number of distinct keys.
-func (v View) KeyCount() int { return v.keyCount }
+// KeyCount returns the number of distinct keys. A key that was written again after its Run counts twice.
+func (v View) KeyCount() int { return v.keyCount + v.loadedRowCount }
 
 // GetTable returns the table that the view keeps in memory, or nil for the zero View.
 func (v View) GetTable() *Table { return v.table }
@@ -258,6 +266,11 @@ func Get(views []View, key []byte) (value []byte, found bool) {
 		if newest != 0 {
 			return getPayload(v.table.versions.load(newest)), true
 		}
+		if len(v.loaded) > 0 {
+			if value, found := v.loaded.findValue(key); found {
+				return value, true
+			}
+		}
 	}
 	return nil, false
 }
@@ -271,11 +284,25 @@ func (v *View) findVersion(entry keyEntry) position {
 	return p
 }
 
-// AllRows yields each key once with its newest value, in order of first insertion.
+// AllRows yields the rows of each Run, and then each other or rewritten key once with its newest value, in order of first insertion.
 // It first passes each batch of keys to prepare, which may prefetch. The view must have no deleted span.
 func (v View) AllRows(prepare func(keys [][]byte)) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		var keys [][]byte
+		for _, run := range v.loaded {
+			for index := range run.GetRowCount() {
+				if index%batchRowCount == 0 {
+					for ahead := index; ahead < min(index+batchRowCount, run.GetRowCount()); ahead++ {
+						keys = append(keys, run.getKey(ahead))
+					}
+					prepare(keys)
+					keys = keys[:0]
+				}
+				if !yield(run.getKey(index), run.getValue(index)) {
+					return
+				}
+			}
+		}
 		var versions []version
 		for p, entry := range v.walkKeys(0) {
 			keys, versions = append(keys, getPayload(entry)), append(versions, v.table.versions.load(v.findVersion(entry)))

@@ -67,6 +67,12 @@ func (b *Buffer[_]) Put(key, value []byte) {
 	b.uncommitted.countRow(value)
 }
 
+// PutRun adds rows, none of which is a deletion. It is called like Put.
+func (b *Buffer[_]) PutRun(run *memtable.Run) {
+	b.active.PutRun(run)
+	b.uncommitted.putCount += int64(run.GetRowCount())
+}
+
 // DeleteSpan hides the earlier rows of span, which must not be empty. It is called like Put.
 func (b *Buffer[_]) DeleteSpan(span keys.Span) { b.active.DeleteSpan(span) }
 
