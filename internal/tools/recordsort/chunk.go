@@ -27,6 +27,9 @@ const (
 // textBuffers spares the one goroutine that reads the input the clearing of new memory.
 var textBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, chunkBytes+chunkBytes/8)) }}
 
+// entryBuffers holds the entries of chunks that have joined a filePrefix, which keeps none.
+var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // chunk is the result of parsing consecutive lines.
@@ -103,7 +106,7 @@ func parseChunks(ctx context.Context, text io.Reader) iter.Seq2[*chunk, error] {
 func parseChunk(lines *bytes.Buffer) *chunk {
 	defer textBuffers.Put(lines)
 	text := lines.Bytes()
-	c := parseLines(text, nil)
+	c := parseLines(text, *entryBuffers.Get().(*[]byte))
 	c.digest, c.checksum = sha256.Sum256(text), crc32.Checksum(text, castagnoliTable)
 	return c
 }

@@ -51,6 +51,9 @@ func (c *Cursor) ReadBatch(maxBytes int) ([]*pb.Record, error) {
 		if entries == nil {
 			entries = make([]byte, 0, maxBytes)
 		}
+		if len(c.readers) == 1 {
+			count += c.readers[0].copyWholeEntries(&entries, maxBytes, c.isBeforeEnd)
+		}
 		if err := c.appendNext(&entries); err != nil {
 			return nil, err
 		}

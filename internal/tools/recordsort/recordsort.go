@@ -87,7 +87,9 @@ func (in *Input) addChunks(ctx context.Context, text io.Reader, file io.ReaderAt
 		if lineCount += int64(next.lineCount); next.lineErr != nil {
 			return &LineError{Number: lineCount + 1, Err: next.lineErr}
 		}
-		if !prefix.addChunk(next, in.ByteCount) {
+		if prefix.addChunk(next, in.ByteCount) {
+			entryBuffers.Put(&next.entries)
+		} else {
 			spooler.addChunk(next)
 		}
 		digest.Write(next.digest[:])

@@ -77,6 +77,25 @@ func (r *runReader) consumeEntry(output *[]byte) error {
 	return r.readHead()
 }
 
+// copyWholeEntries is consumeEntry, with one copy, as long as the next entry begins in the same block, passes
+// isSelected, and would still leave output within maxBytes. It returns the number of consumed entries.
+func (r *runReader) copyWholeEntries(output *[]byte, maxBytes int, isSelected func(key []byte) bool) (count int) {
+	roomBytes, copiedBytes := maxBytes-len(*output)-len(r.head), 0
+	for offset := getEntryEnd(r.head) - len(r.head); offset+entryHeaderBytes <= len(r.unread); count++ {
+		next := r.unread[offset:]
+		if getKeyEnd(next) > len(next) || offset+getEntryEnd(next) > roomBytes || !isSelected(getEntryKey(next)) {
+			break
+		}
+		copiedBytes, offset = offset, offset+getEntryEnd(next)
+	}
+	if count > 0 {
+		*output = append(append(*output, r.head...), r.unread[:copiedBytes]...)
+		r.unread = r.unread[copiedBytes:]
+		_ = r.readHead() // It is in unread.
+	}
+	return count
+}
+
 func (r *runReader) readHead() error {
 	if r.head, r.key = r.head[:0], nil; len(r.unread) == 0 && r.nextBlockIndex == r.run.blockCount {
 		return nil
