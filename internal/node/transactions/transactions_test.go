@@ -31,7 +31,7 @@ type testNode struct {
 	stalledCount int
 }
 
-type emptySource struct{ kv.RowSource }
+type emptySource struct{ kv.FetchSource }
 
 func (emptySource) Get([]byte) ([]byte, error) { return nil, nil }
 func (emptySource) Prefetch([][]byte)          {}

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -21,14 +23,18 @@ type RequestDecoder struct {
 
 // DecodeRequest is UnmarshalVTUnsafe of a new request, with fewer allocations.
 func (d *RequestDecoder) DecodeRequest(data []byte) (*pb.Request, error) {
+	const fields = 1<<RequestTxnField | 1<<requestGetField | 1<<requestLoadField
 	request := d.requests.New()
-	return request, decodeFields(request, data, 1<<RequestTxnField|1<<requestGetField, func(number protowire.Number, content []byte) error {
+	return request, decodeFields(request, data, fields, func(number protowire.Number, content []byte) error {
 		switch {
 		case number == RequestTxnField && request.Txn == nil:
 			request.Txn = d.txns.New()
 			return d.decodeTxn(request.Txn, content)
 		case number == RequestTxnField: // A field that occurs twice is merged.
 			return request.Txn.UnmarshalVTUnsafe(content)
+		case number == requestLoadField:
+			request.Load = cmp.Or(request.Load, &pb.LoadRequest{})
+			return DecodeLoad(request.Load, content)
 		case request.Get == nil:
 			request.Get = d.gets.New()
 			request.Get.Keys = d.keys.Make(1)[:0]

@@ -44,6 +44,8 @@ func (d *RequestDecoder) decodeBatch(batch *pb.RequestBatch, data []byte) error 
 func FuzzDecodeRequests(f *testing.F) {
 	f.Add(encodeHolds(f, 2, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{{1}, {2}}}}, &pb.Request{Scan: &pb.ScanRequest{}}))
 	f.Add(encodeHolds(f, 40))
+	records := []*pb.Record{{Key: []byte("a"), Value: []byte("1")}, {}, {Key: []byte("b"), ExpiresAtMicros: 1}}
+	f.Add(encodeHolds(f, 0, &pb.Request{Load: &pb.LoadRequest{Records: records, ConditionalRecords: records[1:], Mark: &pb.LoadMarkRequest{}}}))
 	// One request, whose transaction occurs twice with a mutation each.
 	f.Add([]byte{0x0a, 8, 0x12, 2, 0x12, 0, 0x12, 2, 0x12, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -11,6 +11,10 @@ import (
 	"github.com/finchline/splitkv/internal/storage"
 )
 
+// More than maxCachedLoadRowCount rows of one version are a load's. They would displace the rows of
+// every shard, so they only clear those of their own.
+const maxCachedLoadRowCount = 512
+
 // CacheVersions puts effects, as storage.AppendEffect encodes them, into versions.
 // It must return before their entry counts as applied.
 func CacheVersions(versions *versioncache.Namespace, effects []byte) error {
@@ -18,11 +22,19 @@ func CacheVersions(versions *versioncache.Namespace, effects []byte) error {
 		return nil
 	}
 	var decodeErr error
+	var lastVersion ids.Version
+	repeatCount := 0
 	batch := make([]versioncache.Effect, 0, versioncache.BatchKeyCount)
 	err := storage.RangeEffects(effects, func(storeKey, row []byte) {
+		if repeatCount == maxCachedLoadRowCount {
+			return
+		}
 		stored, err := decodeRecord(row)
 		if err != nil {
 			decodeErr = err
+		}
+		if repeatCount++; stored.version != lastVersion || !stored.isPresent() {
+			lastVersion, repeatCount = stored.version, 0
 		}
 		if len(batch) == cap(batch) {
 			versions.Put(batch)
@@ -32,7 +44,9 @@ func CacheVersions(versions *versioncache.Namespace, effects []byte) error {
 			Key: versions.PrepareKey(storeKey), Header: versioncache.Header{Version: stored.version, Expiry: stored.expiry},
 		})
 	}, func(keys.Span) { versions.Clear() })
-	versions.Put(batch)
+	if versions.Put(batch); repeatCount == maxCachedLoadRowCount {
+		versions.Clear()
+	}
 	return cmp.Or(err, decodeErr)
 }
 

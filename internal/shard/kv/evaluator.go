@@ -322,8 +322,8 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 
 // beginLoad sets the load's outcome. It returns the prefix of the records that the shard handles, and their version.
 func (e *Evaluator) beginLoad(load *pb.LoadRequest, write *Write, response *pb.Response) ([]*pb.Record, ids.Version) {
-	records, effectBytes, highestVersion := load.Records, 0, uint64(0)
-	if len(load.ConditionalRecords) > 0 {
+	records, effectBytes, highestVersion := load.ListRecords(), 0, uint64(0)
+	if len(load.ConditionalRecords) > 0 && !write.hasOnlyAbsentOperands {
 		records = load.ConditionalRecords[:len(write.operands)]
 	}
 	for index, loaded := range records {
@@ -356,7 +356,7 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 			response.ConflictingIndexes = append(response.ConflictingIndexes, uint32(index))
 			continue
 		}
-		e.putRecord(key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
+		e.putRecord(key, newLoadedRecord(loaded, version))
 	}
 }
 
@@ -393,11 +393,16 @@ func (e *Evaluator) assignLoadVersion(load *pb.LoadRequest) ids.Version {
 }
 
 func (e *Evaluator) putRecord(userKey hashedKey, r record) {
-	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey.key)
-	e.entry.addEffect(e.storeKey, r)
 	e.records.put(e.index, userKey, r)
+	e.logRecord(userKey.key, r)
+}
+
+// logRecord is the part of putRecord that leaves out the overlay.
+func (e *Evaluator) logRecord(userKey []byte, r record) {
+	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
+	e.entry.addEffect(e.storeKey, r)
 	if r.expiry != 0 && e.onExpiringRecord != nil {
-		e.onExpiringRecord(userKey.key, r.expiry)
+		e.onExpiringRecord(userKey, r.expiry)
 	}
 	e.conflictValues.creditBytes += float64(len(r.value))
 }

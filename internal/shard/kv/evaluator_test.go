@@ -43,6 +43,10 @@ func (m mapSource) Scan(span keys.Span, visit func(key, row []byte) bool) error 
 	return nil
 }
 
+func (m mapSource) IsSpanEmpty(span keys.Span, _ int) (bool, error) {
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(m)), func(key string) bool { return span.Contains([]byte(key)) }), nil
+}
+
 type countingSource struct {
 	mapSource
 	readCount *int

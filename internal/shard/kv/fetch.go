@@ -21,6 +21,13 @@ type RowSource interface {
 	Scan(span keys.Span, visit func(storeKey, row []byte) (more bool)) error
 }
 
+// FetchSource is the RowSource of a leader's writes.
+type FetchSource interface {
+	RowSource
+	// IsSpanEmpty may report false for a span with more than maxDeletionCount deleted rows.
+	IsSpanEmpty(span keys.Span, maxDeletionCount int) (bool, error)
+}
+
 // Write is a write with the stored rows that its evaluation reads.
 type Write struct {
 	*PreparedWrite
@@ -42,6 +49,8 @@ type Write struct {
 	storedConflict *pb.Record
 	// copiesValue spares EstimateCopiedBytes the cache misses of a look at the mutations.
 	copiesValue bool
+	// hasOnlyAbsentOperands stands for the operands of a load with a mark, whose range has no row.
+	hasOnlyAbsentOperands bool
 }
 
 // idempotencyRow holds a transaction's result, after the fingerprint of its request.
@@ -57,11 +66,14 @@ type idempotencyRow struct {
 // that may touch the disk, and it runs in parallel, before the ordered step.
 // A small request can name large rows, so Fetch may cover only a prefix of writes.
 // It returns the length of that prefix, at least 1, and the size of its rows.
-func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount, rowBytes int, err error) {
+func Fetch(source FetchSource, cached CachedVersions, writes []Write) (writeCount, rowBytes int, err error) {
 	f := fetchers.Get().(*fetcher)
 	defer f.release()
 	for index := range writes {
 		prefetchTargets(writes[index:])
+		if err := writes[index].checkLoadedRange(source); err != nil {
+			return 0, 0, err
+		}
 		f.addTargets(&writes[index])
 	}
 	operands := make([]record, len(f.targets))
@@ -113,8 +125,10 @@ func (f *fetcher) release() {
 }
 
 func (f *fetcher) addTargets(write *Write) {
-	for _, loaded := range write.request.GetLoad().GetConditionalRecords() {
-		f.addTarget(loaded.Key, nil)
+	if !write.hasOnlyAbsentOperands {
+		for _, loaded := range write.request.GetLoad().GetConditionalRecords() {
+			f.addTarget(loaded.Key, nil)
+		}
 	}
 	for _, key := range write.request.GetResolution().GetParticipant().GetCounterKeys() {
 		f.addTarget(key, nil)

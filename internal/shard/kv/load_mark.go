@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -63,11 +64,21 @@ func (e *Evaluator) advanceMark(write *Write, mark *pb.LoadMark, response *pb.Re
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return false
 	}
+	mark.LastKey = bytes.Clone(records[len(records)-1].Key)
+	isExpired := func(loaded *pb.Record) bool { return newLoadedRecord(loaded, version).isExpired(e.entry.LogTime) }
+	if len(write.operands) == 0 && !slices.ContainsFunc(records, isExpired) && e.records.tryPutLoad(e.index, records, version) {
+		for _, loaded := range records {
+			e.logRecord(loaded.Key, newLoadedRecord(loaded, version))
+		}
+		return true
+	}
 	for index, loaded := range records {
-		key, next := hashKey(loaded.Key), record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value}
+		key, next := hashKey(loaded.Key), newLoadedRecord(loaded, version)
 		var current record
 		if len(write.operands) > 0 {
 			current = e.getRecord(key, &write.operands[index])
+		} else if write.hasOnlyAbsentOperands {
+			current = e.getRecord(key, &record{})
 		}
 		switch {
 		case next.isExpired(e.entry.LogTime):
@@ -81,8 +92,23 @@ func (e *Evaluator) advanceMark(write *Write, mark *pb.LoadMark, response *pb.Re
 			}
 		}
 	}
-	mark.LastKey = bytes.Clone(records[len(records)-1].Key)
 	return true
+}
+
+func newLoadedRecord(loaded *pb.Record, version ids.Version) record {
+	return record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value}
+}
+
+// checkLoadedRange sets hasOnlyAbsentOperands. An import usually fills an empty range, which one scan proves.
+func (w *Write) checkLoadedRange(source FetchSource) (err error) {
+	if load := w.request.GetLoad(); load.GetMark() != nil && len(load.ConditionalRecords) > 0 {
+		w.hasOnlyAbsentOperands, err = source.IsSpanEmpty(getLoadedRange(load.ConditionalRecords).RecordSpan(), len(load.ConditionalRecords))
+	}
+	return err
+}
+
+func getLoadedRange(records []*pb.Record) keys.Range {
+	return keys.Range{Start: records[0].Key, End: keys.Successor(records[len(records)-1].Key)}
 }
 
 // decodeLoadRow returns the content of a mark's or a receipt's row, or nil if stored is absent.

@@ -40,6 +40,8 @@ type overlay struct {
 	first, end effectNumber
 	// deletedRanges, in log order, hide the fetched rows of the keys that have no effect.
 	deletedRanges []deletedRange
+	// loads are disjoint. Each is older than the effects of its keys in ring, and newer than deletedRanges.
+	loads []overlayLoad
 }
 
 type deletedRange struct {
@@ -63,7 +65,7 @@ func newOverlay() overlay {
 	return o
 }
 
-func (o *overlay) isEmpty() bool { return o.first == o.end && len(o.deletedRanges) == 0 }
+func (o *overlay) isEmpty() bool { return o.first == o.end && len(o.deletedRanges)+len(o.loads) == 0 }
 
 func (o *overlay) getEffect(number effectNumber) *overlayEffect {
 	return &o.ring[int(number)&(len(o.ring)-1)]
@@ -128,6 +130,9 @@ func (o *overlay) get(key hashedKey, fetched *record) record {
 	if link := o.findLink(key); link != nil {
 		return o.getEffect(*link).record
 	}
+	if loaded := o.findLoaded(key.key); loaded.isPresent() {
+		return loaded
+	}
 	for index := range o.deletedRanges {
 		if o.deletedRanges[index].Contains(key.key) {
 			return record{}
@@ -138,6 +143,7 @@ func (o *overlay) get(key hashedKey, fetched *record) record {
 
 // iterateRange yields the effects of the keys in r, including replaced ones.
 func (o *overlay) iterateRange(r keys.Range) iter.Seq[*overlayEffect] {
+	o.expandLoads(r)
 	return func(yield func(*overlayEffect) bool) {
 		for number := o.first; number < o.end; number++ {
 			if effect := o.getEffect(number); r.Contains(effect.key) && !yield(effect) {
@@ -155,10 +161,13 @@ func (o *overlay) deleteRange(index ids.Index, r keys.Range) {
 	o.deletedRanges = append(o.deletedRanges, deletedRange{r, index})
 }
 
-func (o *overlay) has(key []byte) bool { return o.findLink(hashKey(key)) != nil }
+func (o *overlay) has(key []byte) bool {
+	return o.findLink(hashKey(key)) != nil || o.findLoaded(key).isPresent()
+}
 
 func (o *overlay) release(through ids.Index) {
 	o.deletedRanges = slices.DeleteFunc(o.deletedRanges, func(r deletedRange) bool { return r.index <= through })
+	o.loads = slices.DeleteFunc(o.loads, func(load overlayLoad) bool { return load.index <= through })
 	for ; o.first < o.end && o.getEffect(o.first).index <= through; o.first++ {
 		*o.getEffect(o.first) = overlayEffect{} // frees the request's memory
 	}

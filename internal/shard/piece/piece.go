@@ -126,7 +126,7 @@ func ReadBlock(input io.Reader) (block []byte, content *pb.LoadRequest, err erro
 		return nil, nil, err
 	}
 	content = &pb.LoadRequest{}
-	return block, content, content.UnmarshalVTUnsafe(block[blockHeaderBytes:])
+	return block, content, rpc.DecodeLoad(content, block[blockHeaderBytes:])
 }
 
 // errorRecorder tells a failure of the store from a piece that is too short.

@@ -133,7 +133,7 @@ func (x *expiryLogger) fetchDueKeys(now ids.Timestamp) {
 	l, f, dueKeys := x.leader, &fetch{}, x.index.TakeDue(now, maxDueKeys)
 	l.replica.wake()
 	x.fetchedAt, x.fetchedKeys = l.replica.applied.Entry.Index, dueKeys
-	l.writes.startFetch(f, 0, func(source kv.RowSource, _ ids.Timestamp) (err error) {
+	l.writes.startFetch(f, 0, func(source kv.FetchSource, _ ids.Timestamp) (err error) {
 		f.Due, f.RowBytes, err = kv.FetchDue(source, kv.CachedVersions{Namespace: l.writes.versions}, dueKeys, now)
 		f.Expiry = math.MaxInt64 - 1 // Only the end of the leader discards it.
 		return err

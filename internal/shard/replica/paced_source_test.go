@@ -8,13 +8,13 @@ import (
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
-type largeRowSource struct{ kv.RowSource }
+type largeRowSource struct{ kv.FetchSource }
 
 func (largeRowSource) Get([]byte) ([]byte, error) { return make([]byte, maxUnpacedBytes/2), nil }
 
 func TestLongFetchIsPacedBetweenRows(t *testing.T) {
 	var pacedSizes []int
-	source := &pacedSource{RowSource: largeRowSource{}, paceAllocation: func(byteCount int) { pacedSizes = append(pacedSizes, byteCount) }}
+	source := &pacedSource{FetchSource: largeRowSource{}, paceAllocation: func(byteCount int) { pacedSizes = append(pacedSizes, byteCount) }}
 	for range 4 {
 		_, err := source.Get(nil)
 		require.NoError(t, err)

@@ -167,7 +167,7 @@ func (s *sweeper) step() {
 		return
 	}
 	f, span, isScanned, watched := &fetch{}, s.getNextSpan(), len(s.scanned) > 0, l.lease.getWatchedRanges()
-	l.writes.startFetch(f, 0, func(source kv.RowSource, logTime ids.Timestamp) (err error) {
+	l.writes.startFetch(f, 0, func(source kv.FetchSource, logTime ids.Timestamp) (err error) {
 		var rest *keys.Span
 		f.Expired, rest, err = kv.FindExpired(source, span, logTime, sweepStepBytes)
 		f.Expired = kv.ExcludeWatched(f.Expired, watched)

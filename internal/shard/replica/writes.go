@@ -107,7 +107,7 @@ func (w *writePipeline) startFetches() {
 		f := &fetch{Calls: calls, IsLarge: isLarge, Arrival: calls[0].GetDeadline().Arrival}
 		watched := l.lease.getWatchedRanges()
 		rangeExpiries := l.expiries.listRangeExpiries(calls, watched)
-		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
+		w.startFetch(f, size, func(source kv.FetchSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
 				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call), RangeExpiries: rangeExpiries[index]}
@@ -125,7 +125,7 @@ func (w *writePipeline) startFetches() {
 }
 
 // startFetch runs read in another task, and then onFetched on the Raft queue, even if it failed.
-func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSource, logTime ids.Timestamp) error, onFetched func()) {
+func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.FetchSource, logTime ids.Timestamp) error, onFetched func()) {
 	l, r := w.leader, w.leader.replica
 	store, isFirst := r.applied.store, !w.HasRunningFetches()
 	w.BeginFetch(f, size, r.applied.Entry.Index, l.now)
@@ -135,7 +135,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 		start := r.shared.Runtime.Elapsed()
 		snapshot, err := store.Snapshot()
 		if err == nil {
-			source.RowSource = snapshot
+			source.FetchSource = snapshot
 			err = read(source, snapshot.Mark().LogTime)
 			snapshot.Close()
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 type mapSource struct {
-	kv.RowSource
+	kv.FetchSource
 	rows map[string][]byte
 }
 
