@@ -118,6 +118,7 @@ func (d *dispatcher) abandonAttempt(call *call, now time.Duration) {
 
 func (d *dispatcher) handleResponses(connection *connection, responses []*pb.Response, now time.Duration) {
 	hasNewRoute := false
+	d.blocking.recordResponse(now)
 	for _, response := range responses {
 		connection.attempts.prefetchCall(response.Id)
 	}

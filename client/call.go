@@ -112,6 +112,7 @@ func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done 
 		d.stats.WriteCount++
 	}
 	d.budget.Deposit(now)
+	d.blocking.recordRequest(d.schedule.callCount, now)
 	d.advanceCall(call, now)
 	d.unlock()
 	return call

@@ -57,7 +57,7 @@ func (d *dispatcher) addConnection(node *nodeselect.Node, socket *greetedSocket)
 		}
 		socket.Close()
 	})
-	added := &connection{sender: sender{socket: socket.Conn, close: cancel, hybridTime: hybridTimeCarrier{highest: &d.hybridTime}}}
+	added := &connection{sender: sender{socket: socket.Conn, close: cancel, isBlocking: &d.blocking.isBlocking, hybridTime: hybridTimeCarrier{highest: &d.hybridTime}}}
 	err := d.dialer.pin.Admit(socket.Reached)
 	if err == nil {
 		err = d.startReceiving(added)

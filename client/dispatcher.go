@@ -43,6 +43,7 @@ type dispatcher struct {
 	budget        retry.Budget
 	limits        retry.InFlightLimits
 	clock         clusterClock
+	blocking      blockingDetector
 	lastDialError error
 	stats         Stats
 }

@@ -285,7 +285,7 @@ func BenchmarkSubmit(b *testing.B) {
 	cluster := startMock(b, nil)
 	c := cluster.connect(Config{})
 	c.selector.LearnRoute(cluster.newRoute(2, 1, "", "", 0))
-	unsent := &connection{node: c.connections[0].node, sender: sender{close: func() {}, isSending: true, hybridTime: hybridTimeCarrier{highest: &c.hybridTime}}}
+	unsent := &connection{node: c.connections[0].node, sender: sender{close: func() {}, isBlocking: &c.blocking.isBlocking, isSending: true, hybridTime: hybridTimeCarrier{highest: &c.hybridTime}}}
 	c.connections[0] = unsent
 	request := newPut("seat/e42/sec101#r7s12")
 	request.Txn.Mutations[0].Value = make([]byte, 256)

@@ -58,6 +58,7 @@ type sender struct {
 	socket     *rpc.Conn
 	close      context.CancelFunc
 	hybridTime hybridTimeCarrier
+	isBlocking *atomic.Bool
 
 	// The client reads these without mutex. isWriting says that the sending goroutine
 	// has begun to run, so that whatever is still queued waits for the socket.
@@ -121,6 +122,9 @@ func (s *sender) beginBatch(now time.Duration) {
 	s.dueTime = now.Truncate(s.getBatchDelay()) + s.getBatchDelay()
 	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
 		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchClusterTimeField, protowire.VarintType), uint64(nodeTime))
+	}
+	if s.isBlocking.Load() {
+		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchIsBlockingField, protowire.VarintType), 1)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestRequestsOfEverySizeSurviveLostConnections(t *testing.T) {
 
 func TestSenderGathersForAdvisedDelayWithinLimits(t *testing.T) {
 	for advisedMicros, expected := range map[uint32]time.Duration{0: minBatchDelay, 9200: 9200 * time.Microsecond, math.MaxUint32: maxBatchDelay} {
-		var s sender
+		s := sender{isBlocking: new(atomic.Bool)}
 		s.countResponses(&pb.ResponseBatch{BatchDelayMicros: advisedMicros}, 0)
 		s.beginBatch(0)
 		require.Equal(t, expected, s.dueTime, "batch_delay_micros %d", advisedMicros)

@@ -3763,8 +3763,10 @@ type RequestBatch struct {
 	// Optional: the highest hybrid_time_micros that the caller has received on any stream. A restore to a
 	// point in time then never holds one of the stream's later writes without those that had been answered.
 	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional: the client's callers wait for each response before their next request, so the node should read its next batch at once.
+	IsBlocking    bool `protobuf:"varint,260,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -3816,6 +3818,13 @@ func (x *RequestBatch) GetHybridTimeMicros() int64 {
 		return x.HybridTimeMicros
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetIsBlocking() bool {
+	if x != nil {
+		return x.IsBlocking
+	}
+	return false
 }
 
 type ResponseBatch struct {
@@ -4617,11 +4626,13 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x05Relay\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\rR\x06weight\"\x9e\x01\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\"\xc0\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x12-\n" +
-	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xd4\x02\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\x12 \n" +
+	"\vis_blocking\x18\x84\x02 \x01(\bR\n" +
+	"isBlocking\"\xd4\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +

@@ -1181,6 +1181,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r := new(RequestBatch)
 	r.ClusterTimeMicros = m.ClusterTimeMicros
 	r.HybridTimeMicros = m.HybridTimeMicros
+	r.IsBlocking = m.IsBlocking
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -2894,6 +2895,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.HybridTimeMicros != that.HybridTimeMicros {
+		return false
+	}
+	if this.IsBlocking != that.IsBlocking {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6087,6 +6091,18 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBlocking {
+		i--
+		if m.IsBlocking {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HybridTimeMicros != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HybridTimeMicros))
@@ -7695,6 +7711,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	}
 	if m.HybridTimeMicros != 0 {
 		n += 10
+	}
+	if m.IsBlocking {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15681,6 +15700,26 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBlocking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBlocking = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24378,6 +24417,26 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBlocking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBlocking = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,8 @@ const (
 type Pacer struct {
 	coreCount int
 	// clientDelay holds a time.Duration.
-	clientDelay atomic.Int64
+	clientDelay            atomic.Int64
+	exemptsBlockingClients atomic.Bool
 
 	mutex    sync.Mutex
 	interval time.Duration
@@ -115,6 +116,9 @@ func (p *Pacer) RecordQueueingDelay(delay time.Duration) {
 
 // GetClientDelay returns for how long clients should gather requests, or zero unless packets queue.
 func (p *Pacer) GetClientDelay() time.Duration { return time.Duration(p.clientDelay.Load()) }
+
+// ExemptsBlockingClients reports whether the node has rounds, and the spare capacity to read such clients between them.
+func (p *Pacer) ExemptsBlockingClients() bool { return p.exemptsBlockingClients.Load() }
 
 // ScheduleRound returns the start of the next round, or zero if each request starts one
 // at once. Unless probeTime is zero, the caller should call RecordProbe for that round.
@@ -196,7 +200,8 @@ func (p *Pacer) updateInterval(now time.Time) {
 		p.interval, p.isTrial, p.trialStart, p.unpacedRate, p.checkedRate = target, true, now, rate, rate
 		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.interval*(probeDivisor-1)/probeDivisor)
 	}
-	if queueingFactor*p.queueingDelay < maxInterval || p.isTrial {
+	isCongested := queueingFactor*p.queueingDelay >= maxInterval
+	if p.exemptsBlockingClients.Store(p.interval > 0 && !isCongested); !isCongested || p.isTrial {
 		p.clientDelay.Store(0)
 	} else {
 		p.clientDelay.Store(int64(clientDelayShare * float64(p.interval)))

@@ -104,6 +104,31 @@ func TestPacerDelaysReadsButNotWakes(t *testing.T) {
 	}
 }
 
+func TestUnpacedSocketIsReadBetweenRounds(t *testing.T) {
+	socket, remote := connectSockets(t)
+	group, readCounts := NewGroup(1, func(int) {}), make(chan int, 16)
+	group.Pacer = fakePacer{getInterval: func() time.Duration { return time.Hour }}
+	require.NoError(t, group.Adopt(socket, func(int) bool {
+		socket.SetUnpaced(true)
+		count, err := socket.Read(make([]byte, 2))
+		if readCounts <- count; !errors.Is(err, io.EOF) {
+			return false
+		}
+		socket.Yield() // The loop would otherwise end only at its next round.
+		return true
+	}))
+	socket.Wake()
+	require.Zero(t, <-readCounts)
+	for range 3 {
+		_, err := remote.Write([]byte{1})
+		require.NoError(t, err)
+		require.Equal(t, 1, <-readCounts)
+	}
+	require.NoError(t, remote.Close())
+	require.Zero(t, <-readCounts)
+	require.Eventually(t, func() bool { return socket.GetSendState() == SendState{} }, time.Minute, time.Millisecond)
+}
+
 func TestProbeSeparatesEarlyAndLateBytes(t *testing.T) {
 	socket, remote := connectSockets(t)
 	group := NewGroup(1, func(int) {})

@@ -27,6 +27,7 @@ type Group struct {
 
 func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{TCPConn: connection} }
 func (*Socket) Wake()                                {}
+func (*Socket) SetUnpaced(bool)                      {}
 func (*Socket) Yield()                               {}
 func (*Socket) EnableBacklog()                       {}
 func (*Socket) TryTurn()                             {}

@@ -153,13 +153,14 @@ func (l *loop) waitForRound(start, probeTime time.Time) {
 	}
 }
 
-// serveWokenUntil gives turns only to woken sockets. It returns false, before deadline, if one leaves work undone.
+// serveWokenUntil gives turns only to woken and unpaced sockets. It returns false, before deadline, if one leaves work undone.
 func (l *loop) serveWokenUntil(deadline time.Time) bool {
 	for time.Until(deadline) > 0 && !l.isBehind.Load() {
-		if l.park() {
-			l.waiter.sleepUntil(deadline)
-		} else {
+		if !l.park() {
 			l.runRound(nil)
+		} else if events := l.waiter.sleepUntil(deadline); len(events) > 0 {
+			l.isPollFull = false
+			l.runRound(events)
 		}
 	}
 	return !l.isBehind.Load()
@@ -196,14 +197,19 @@ func (l *loop) runRound(events []unix.EpollEvent) {
 
 // poll appends up to maxCount events to l.events without waiting, and reports whether there are any.
 func (l *loop) poll(maxCount int) bool {
-	free := l.events[len(l.events):][:maxCount]
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor),
-		uintptr(unsafe.Pointer(&free[0])), uintptr(maxCount), 0, 0, 0)
-	if errno == 0 {
-		l.events = l.events[:len(l.events)+int(count)]
-	}
-	l.isPollFull = errno == 0 && int(count) == maxCount
+	count := pollEvents(l.descriptor, l.events[len(l.events):][:maxCount])
+	l.events, l.isPollFull = l.events[:len(l.events)+count], count == maxCount
 	return len(l.events) > 0
+}
+
+// pollEvents fills the start of events from the epoll instance with descriptor, without waiting.
+func pollEvents(descriptor int, events []unix.EpollEvent) (eventCount int) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor),
+		uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
 }
 
 // park returns false if a socket is waiting for its turn.

@@ -35,7 +35,8 @@ type Socket struct {
 	// kernel's buffer. After a hang-up it lasts for ever: no further event comes.
 	isReadable, hasHungUp bool
 	// hasRead limits a turn to one system call, so that no socket starves the others.
-	hasRead bool
+	hasRead   bool
+	isUnpaced bool
 	// unread aliases turnBuffer during a turn, and is a copy between turns.
 	turnBuffer, unread []byte
 
@@ -79,6 +80,13 @@ func (s *Socket) Wake() {
 func (s *Socket) Yield() {
 	s.loop.isBehind.Store(true)
 	s.Wake()
+}
+
+// SetUnpaced says whether the socket's events get a turn between paced rounds too. Only a turn on the loop may call it.
+func (s *Socket) SetUnpaced(isUnpaced bool) {
+	if isUnpaced != s.isUnpaced && s.loop.waiter.watchUnpaced(s.descriptor, isUnpaced) == nil { // A failure only delays reads.
+		s.isUnpaced = isUnpaced
+	}
 }
 
 // TryTurn runs a turn on the calling goroutine, unless one is running or no loop has adopted the socket.
@@ -301,6 +309,7 @@ func (s *Socket) callHandler(buffer []byte) {
 func (s *Socket) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.SetUnpaced(false)
 	s.loop.remove(s)
 	_ = unix.Close(s.descriptor)
 	s.descriptor, s.backlog = closedDescriptor, nil

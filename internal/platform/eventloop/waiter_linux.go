@@ -12,9 +12,9 @@ import (
 
 // waiter parks a loop's goroutine in the runtime's poller, so an idle loop holds no thread.
 //
-// It is an epoll instance with two members: a timer, and the epoll instance of the loop's
+// It is an epoll instance whose members are a timer and the epoll instance of the loop's
 // sockets. If the runtime polled the latter itself, every packet would wake one of its threads,
-// also while the loop does not wait for one.
+// also while the loop does not wait for one. Unpaced sockets are members too.
 type waiter struct {
 	file *os.File
 	raw  syscall.RawConn
@@ -23,6 +23,8 @@ type waiter struct {
 	// isWatchingSockets says that a socket's event ends a wait.
 	isWatchingSockets bool
 	timerDeadline     time.Time
+	unpacedCount      int
+	unpacedEvents     [maxRoundEvents]unix.EpollEvent
 }
 
 func newWaiter(socketsDescriptor int) (*waiter, error) {
@@ -38,8 +40,8 @@ func newWaiter(socketsDescriptor int) (*waiter, error) {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), w.file.Close())
 	}
 	if err := errors.Join(
-		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, w.timerDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN}),
-		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, socketsDescriptor, &unix.EpollEvent{}),
+		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, w.timerDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: closedDescriptor}),
+		unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, socketsDescriptor, &unix.EpollEvent{Fd: closedDescriptor}),
 	); err != nil {
 		w.close()
 		return nil, os.NewSyscallError("epoll_ctl", err)
@@ -54,7 +56,8 @@ func (w *waiter) waitForSockets(isReady func(uintptr) bool) {
 }
 
 // sleepUntil is more precise than time.Sleep, which an idle runtime rounds up to whole milliseconds.
-func (w *waiter) sleepUntil(deadline time.Time) {
+// It ends early to return the events of unpaced sockets, which are valid until the next call.
+func (w *waiter) sleepUntil(deadline time.Time) (events []unix.EpollEvent) {
 	w.watchSockets(false)
 	if !deadline.Equal(w.timerDeadline) {
 		w.timerDeadline = deadline
@@ -62,7 +65,25 @@ func (w *waiter) sleepUntil(deadline time.Time) {
 		delay := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(deadline)), 1))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timerDescriptor), 0, uintptr(unsafe.Pointer(&delay)), 0, 0, 0)
 	}
-	w.wait(func(uintptr) bool { return time.Until(deadline) <= 0 })
+	w.wait(func(uintptr) bool {
+		if w.unpacedCount > 0 && time.Until(deadline) > 0 {
+			events = w.unpacedEvents[:pollEvents(w.descriptor, w.unpacedEvents[:])]
+		}
+		return len(events) > 0 || time.Until(deadline) <= 0
+	})
+	return events
+}
+
+func (w *waiter) watchUnpaced(descriptor int, isWatching bool) error {
+	operation, change := unix.EPOLL_CTL_DEL, -1
+	if isWatching {
+		operation, change = unix.EPOLL_CTL_ADD, 1
+	}
+	err := unix.EpollCtl(w.descriptor, operation, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(descriptor)})
+	if err == nil {
+		w.unpacedCount += change
+	}
+	return err
 }
 
 func (w *waiter) wait(isReady func(uintptr) bool) {
@@ -78,7 +99,7 @@ func (w *waiter) watchSockets(isWatching bool) {
 	if isWatching == w.isWatchingSockets {
 		return
 	}
-	var event unix.EpollEvent
+	event := unix.EpollEvent{Fd: closedDescriptor}
 	if w.isWatchingSockets = isWatching; isWatching {
 		event.Events = unix.EPOLLIN
 	}

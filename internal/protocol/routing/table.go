@@ -27,7 +27,7 @@ const (
 	// treeDegree is small because an update copies each tree node on its path.
 	treeDegree = 8
 	// Up to maxListedSegments, each update also builds a list, which is faster to search.
-	maxListedSegments = 64
+	maxListedSegments = 256
 )
 
 // Table maps keys and shard IDs to routes. It is safe for concurrent use, and

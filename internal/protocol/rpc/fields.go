@@ -11,6 +11,7 @@ const (
 	BatchRequestsField    = 1
 	BatchClusterTimeField = 2
 	BatchHybridTimeField  = 160
+	BatchIsBlockingField  = 260
 
 	RequestIDField          = 1
 	RequestTxnField         = 2
