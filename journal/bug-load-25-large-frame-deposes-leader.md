@@ -84,3 +84,9 @@ The known-bug scenario was run with other sizes, 16 seeds each. It offers each f
 | 300 | 2.0 | 4.8 | 2.8 to 4.9 | 590 to 1,765, and 2,730 once |
 
 A put is answered before the least time only where the leadership has left the slow link. A small write follows at least one large entry in its shard's log, which takes 0.6 s in the last row, and a cutover needs several commits in a row. Fragments cannot help, because a log is ordered. So the pause holds up to the link's rate and beyond, and fails rarely at twice that rate. Closing that needs large values outside the log's order, or an election whenever a leader's link is slower than its traffic, which is the other half of this issue.
+
+## A second put behind the first
+
+A transfer whose window has met the link's queue has shown that the link is slow. It now holds up to 2 MiB behind it, and the next large append travels in fragments too. Before that evidence, 128 KiB still make a stream, so a hot shard on a fast link waits for nothing, and a third put still costs a capped leader its term.
+
+Two puts of 1 MB, 0.2 s apart, on links of 14 and 20 Mbit/s: 40 of 40 simulations failed before, and none does now (`TestOverlappingLargePutsOnSlowLinksKeepLeader`). The other scenarios of large puts fail with as many of 20 seeds as before: three at 6 Mbit/s, and one election that is late at 1 Mbit/s. Two puts that start within the first few round trips are still sent whole. Real links were not run.

@@ -72,6 +72,23 @@ func TestLargePutOnSlowLinksKeepsLeader(t *testing.T) {
 	}, withLargeFiles)
 }
 
+func TestOverlappingLargePutsOnSlowLinksKeepLeader(t *testing.T) {
+	runScenarios(t, map[string]int{"14 Mbit": 14, "20 Mbit": 20}, func(s *scenario, megabitsPerSecond int) {
+		s.capBandwidth(megabitsPerSecond, s.Machines...)
+		s.startSmallPuts()
+		s.RunFor(time.Second)
+		term := s.getTerm()
+		var outcomes []pb.Outcome
+		for range 2 {
+			s.sendLargePut(func(response *pb.Response) { outcomes = append(outcomes, response.Outcome) })
+			s.RunFor(200 * time.Millisecond)
+		}
+		s.RunFor(7 * time.Second)
+		s.Equal(term, s.getTerm())
+		s.Equal([]pb.Outcome{pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_APPLIED}, outcomes)
+	}, withLargeFiles)
+}
+
 // The pause is that of the workload's small writes. It exceeds the limit with only some seeds.
 func TestKnownBugLargePutsOnCappedLeaderPauseCutover(t *testing.T) {
 	const linkBytesPerSecond = 8_000_000 / 8 / 2 // two links share 8 Mbit/s

@@ -81,6 +81,18 @@ func TestOnlyAppendsOfSameShardWaitForLargeAppend(t *testing.T) {
 	require.Empty(t, m.sender.links)
 }
 
+func TestSecondLargeAppendOnCongestedLinkTravelsInFragments(t *testing.T) {
+	m := newLinkModel(2*slowBytesPerSecond, time.Millisecond)
+	first := m.sendRaft(raftpb.MsgApp, 1, largeBytes)
+	m.requireReceived(t, 200*time.Millisecond)
+	second, later := m.sendRaft(raftpb.MsgApp, 2, largeBytes), m.sendRaft(raftpb.MsgApp, 2, 10)
+	m.requireReceived(t, time.Second, first)
+	for range 4 {
+		m.requireReceived(t, 150*time.Millisecond, m.sendRaft(raftpb.MsgHeartbeat, 2, 0), m.sendRaft(raftpb.MsgApp, 1, 10))
+	}
+	m.requireReceived(t, 600*time.Millisecond, second, later)
+}
+
 func TestFastLinkCarriesLaterAppendsWhole(t *testing.T) {
 	m := newLinkModel(1<<30, 10*time.Millisecond)
 	// The window doubles six times before it covers the rest.

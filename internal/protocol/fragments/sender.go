@@ -3,7 +3,7 @@
 // The append travels in fragments, of which only a window is unacknowledged. The window
 // keeps the link's queue short, so heartbeats and other shards' entries pass between them.
 //
-// Fragments serve isolated appends only. A stream of large appends either fits the link, or
+// Fragments serve isolated appends, and a short burst on a link that has proven slow. A stream of large appends either fits the link, or
 // must cost its sender the leadership, so it is sent whole. To the layers above, a fragmented
 // append is one that the network has delayed. See journal/bug-load-25-large-frame-deposes-leader.md.
 package fragments
@@ -22,10 +22,10 @@ import (
 )
 
 const (
-	// An append is large if its entries have minLargeBytes. As many more behind it are a stream.
+	// An append is large if its entries have minLargeBytes. As many more behind it are a stream, unless the link is congested.
 	minLargeBytes = 128 << 10
-	// maxQueuedBytes holds an entry with the largest value.
-	maxQueuedBytes = 2 << 20
+	// maxQueuedBytes holds two entries with the largest value.
+	maxQueuedBytes = 2<<20 + minLargeBytes
 	// A stream ends once it has had no large append for streamTimeout.
 	streamTimeout = time.Second
 	// A link that acknowledges no fragment for acknowledgementTimeout has lost one, or cannot carry heartbeats either.
@@ -49,7 +49,7 @@ type Sender struct {
 // link is the state for a peer that has recently been sent a large append.
 type link struct {
 	peer ids.NodeID
-	// queue is empty, or holds the append of transfer, and then the later ones of its shard.
+	// queue is empty, or holds the append of transfer, and then the later ones that are large, or follow one of their shard.
 	queue       []queuedAppend
 	queuedBytes int
 	transfer    *transfer
@@ -79,7 +79,7 @@ func (s *Sender) enqueueAppend(to ids.NodeID, message *peerpb.Message) (isQueued
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	l := s.links[to]
-	if next.entryBytes < minLargeBytes && (l == nil || l.transfer == nil || l.queue[0].shard != next.shard) {
+	if next.entryBytes < minLargeBytes && (l == nil || !l.hasAppendOf(next.shard)) {
 		return false
 	}
 	if l == nil {
@@ -90,12 +90,24 @@ func (s *Sender) enqueueAppend(to ids.NodeID, message *peerpb.Message) (isQueued
 		return false
 	}
 	l.queue, l.queuedBytes = append(l.queue, next), l.queuedBytes+next.entryBytes
-	if l.queuedBytes >= min(l.queue[0].entryBytes+minLargeBytes, maxQueuedBytes) || !s.MayDelay(next.shard) {
+	if l.queuedBytes >= l.getQueueLimit() || !s.MayDelay(next.shard) {
 		s.startStream(l)
 	} else if l.transfer == nil {
 		s.startTransfer(l)
 	}
 	return true
+}
+
+func (l *link) hasAppendOf(shard ids.ShardID) bool {
+	return slices.ContainsFunc(l.queue, func(queued queuedAppend) bool { return queued.shard == shard })
+}
+
+// getQueueLimit returns the queuedBytes from which the appends are a stream.
+func (l *link) getQueueLimit() int {
+	if l.transfer != nil && l.transfer.isCongested {
+		return maxQueuedBytes
+	}
+	return min(l.queue[0].entryBytes+minLargeBytes, maxQueuedBytes)
 }
 
 func (s *Sender) addLink(peer ids.NodeID) *link {
@@ -115,11 +127,29 @@ func (s *Sender) fillWindow(l *link) {
 	for l.transfer.canSend() {
 		s.Transmit(l.peer, l.transfer.takeFragment(fragmentBytes, s.Runtime.Elapsed()))
 	}
-	if finished := l.transfer; finished.countUnsentBytes() == 0 {
-		if s.startStream(l); finished.isCongested {
-			l.streamEnd = 0 // The next large append needs fragments too.
-		}
+	switch {
+	case l.transfer.countUnsentBytes() > 0:
+	case l.transfer.isCongested: // The next large append needs fragments too.
+		s.startNextTransfer(l)
+	default:
+		s.startStream(l)
 	}
+}
+
+// startNextTransfer follows a finished transfer. It transmits the queue up to its next large append.
+func (s *Sender) startNextTransfer(l *link) {
+	l.transfer = nil
+	for l.removeFirst(); len(l.queue) > 0 && l.queue[0].entryBytes < minLargeBytes; l.removeFirst() {
+		s.Transmit(l.peer, l.queue[0].message)
+	}
+	if len(l.queue) > 0 {
+		s.startTransfer(l)
+	}
+}
+
+func (l *link) removeFirst() {
+	l.queuedBytes -= l.queue[0].entryBytes
+	l.queue = slices.Delete(l.queue, 0, 1)
 }
 
 // startStream transmits the whole queue.
@@ -160,7 +190,8 @@ func (s *Sender) Tick() {
 		case l.transfer == nil && now >= l.streamEnd:
 			delete(s.links, peer)
 		case l.transfer == nil:
-		case now-l.transfer.progressTime >= acknowledgementTimeout, now-l.queue[0].arrival >= maxQueueDuration, !s.MayDelay(l.queue[0].shard):
+		case now-l.transfer.progressTime >= acknowledgementTimeout, now-l.queue[0].arrival >= maxQueueDuration,
+			slices.ContainsFunc(l.queue, func(queued queuedAppend) bool { return !s.MayDelay(queued.shard) }):
 			s.startStream(l)
 		}
 	}
