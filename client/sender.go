@@ -28,7 +28,7 @@ const (
 	// eagerBatchBytes, because a system call costs both ends more than several requests do.
 	// At a mean interval above batchedIntervalFactor times that delay, a request would nearly always wait alone.
 	// minBatchDelay divides no round of a node, which takes arrivals in one phase for blocking callers.
-	// A node whose packets queue asks for a longer delay.
+	// A node with long rounds asks for a longer delay.
 	minBatchDelay, maxBatchDelay = 2300 * time.Microsecond, 10 * time.Millisecond
 	eagerBatchBytes              = 32 << 10
 	batchedIntervalFactor        = 4
@@ -158,7 +158,9 @@ func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mus
 	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
 	s.hybridTime.observeResponse(batch.HybridTimeMicros)
-	s.advisedDelay = time.Duration(batch.BatchDelayMicros) * time.Microsecond
+	if s.advisedDelay = time.Duration(batch.BatchDelayMicros) * time.Microsecond; s.isBlocking.Load() {
+		s.advisedDelay = 0
+	}
 	s.unansweredCount -= len(batch.Responses)
 	return s.claimSocket(now)
 }

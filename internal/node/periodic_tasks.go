@@ -73,7 +73,7 @@ func (n *Node) tickReplicas(interval time.Duration) {
 	n.membership.sendDuePings()
 	n.shared.Peers.Tick(interval)
 	if pacer := n.options.Pacer; pacer != nil {
-		pacer.RecordQueueingDelay(n.shared.Peers.GetQueueingDelay())
+		pacer.RecordRoundTrip(n.shared.Peers.GetRoundTrip())
 	}
 	n.gateway.Tick()
 	n.fragmentSender.Tick()

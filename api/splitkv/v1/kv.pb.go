@@ -3839,7 +3839,7 @@ type ResponseBatch struct {
 	// The requests a second that the node serves as a leader; zero if they are few.
 	// A client should prefer a gateway with a far lower rate.
 	LeaderRate uint32 `protobuf:"varint,41,opt,name=leader_rate,json=leaderRate,proto3" json:"leader_rate,omitempty"`
-	// Zero unless the node's packets queue. A client with unanswered requests should then gather new ones for this long.
+	// Zero unless the node has long rounds. A client with unanswered requests should then gather new ones for this long.
 	BatchDelayMicros uint32 `protobuf:"varint,260,opt,name=batch_delay_micros,json=batchDelayMicros,proto3" json:"batch_delay_micros,omitempty"`
 	// Zero unless an archive runs.
 	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`

@@ -19,14 +19,15 @@ const (
 	// With crowdedShardCount busy shards for each core, requests seldom meet by themselves, and each costs its own entry, sync and frames.
 	// From crowdedRate a second for each core, those take a quarter of the CPU, so the node takes maxInterval.
 	crowdedShardCount, crowdedRate = 5, 200
-	// Where packets queue, the interval grows to queueingFactor times their delay, up to maxCongestedInterval.
-	// A hold meets that delay three times, and longer rounds shorten it.
-	queueingFactor, maxCongestedInterval = 4, 2 * maxInterval
-	// From a limit of maxInterval on, clients gather requests for clientDelayShare of the interval.
+	// Packets cost most where round trips are long, and a hold waits for three of those anyway. So with
+	// minExtendedShardCount busy shards, the interval grows to roundTripFactor times the round trip, up to maxExtendedInterval.
+	minExtendedShardCount, roundTripFactor, maxExtendedInterval = 4, 12, 2 * maxInterval
+	// Clients then gather requests for clientDelayShare of the interval.
 	// That divides no round, and is short enough that each probe sees some of their frames.
 	clientDelayShare = 0.2875
-	// The average queueing delay spans about queueingSampleCount samples, so that one stall lengthens no round.
-	queueingSampleCount = 32
+	// The average round trip spans about roundTripSampleCount samples. Each counts as at
+	// most maxRoundTripSample, so that one stall lengthens no round.
+	roundTripSampleCount, maxRoundTripSample = 32, 5 * time.Millisecond
 
 	// batchPhase is the share of an interval that a gateway has to read its clients and reach the leaders.
 	batchPhase = 0.375
@@ -58,9 +59,9 @@ const (
 // One trial can miss that, so pacing also ends if the rate falls as it begins, or rises while rounds are shorter.
 type Pacer struct {
 	coreCount int
-	// clientDelay holds a time.Duration.
-	clientDelay            atomic.Int64
-	exemptsBlockingClients atomic.Bool
+	// clientDelay holds a time.Duration. It and isPaced are as of the last window.
+	clientDelay atomic.Int64
+	isPaced     atomic.Bool
 
 	mutex    sync.Mutex
 	interval time.Duration
@@ -75,8 +76,8 @@ type Pacer struct {
 	// checkedRate is the highest rate since just before the last check or trial. checkStart is zero unless a check is running.
 	checkedRate float64
 	checkStart  time.Time
-	// queueingDelay is a moving average.
-	queueingDelay time.Duration
+	// roundTrip is a moving average.
+	roundTrip time.Duration
 
 	windowStart               time.Time
 	requestCount, sampleCount int
@@ -107,18 +108,18 @@ func (p *Pacer) RecordProbe(earlyBytes, lateBytes int) {
 	p.earlyBytes, p.lateBytes = p.earlyBytes+earlyBytes, p.lateBytes+lateBytes
 }
 
-// RecordQueueingDelay takes how long the node's pings wait for a link or a core. The caller runs it at each tick.
-func (p *Pacer) RecordQueueingDelay(delay time.Duration) {
+// RecordRoundTrip takes the present round trip to the node's peers, with its waits for links and cores. The caller runs it at each tick.
+func (p *Pacer) RecordRoundTrip(roundTrip time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queueingDelay += (min(delay, 2*maxCongestedInterval/queueingFactor) - p.queueingDelay) / queueingSampleCount
+	p.roundTrip += (min(roundTrip, maxRoundTripSample) - p.roundTrip) / roundTripSampleCount
 }
 
-// GetClientDelay returns for how long clients should gather requests, or zero unless packets queue.
+// GetClientDelay returns for how long clients should gather requests, or zero unless round trips have extended the interval.
 func (p *Pacer) GetClientDelay() time.Duration { return time.Duration(p.clientDelay.Load()) }
 
-// ExemptsBlockingClients reports whether the node has rounds, and the spare capacity to read such clients between them.
-func (p *Pacer) ExemptsBlockingClients() bool { return p.exemptsBlockingClients.Load() }
+// IsPaced reports whether the node has rounds.
+func (p *Pacer) IsPaced() bool { return p.isPaced.Load() }
 
 // ScheduleRound returns the start of the next round, or zero if each request starts one
 // at once. Unless probeTime is zero, the caller should call RecordProbe for that round.
@@ -186,7 +187,9 @@ func (p *Pacer) updateInterval(now time.Time) {
 	}
 	rate := float64(p.requestCount) / age.Seconds()
 	p.isBusy = rate >= busyRate || p.isBusy && rate >= lightRate
-	target, isUnsteady := p.extendInterval(p.chooseInterval(rate), rate), p.isUnsteady()
+	shardCount := p.countBusyShards()
+	unextended := p.chooseInterval(rate, shardCount)
+	target, isUnsteady := p.extendInterval(unextended, rate, shardCount), p.isUnsteady()
 	p.unpacedRate = 0
 	switch {
 	case isUnsteady && p.wasUnsteady:
@@ -200,11 +203,11 @@ func (p *Pacer) updateInterval(now time.Time) {
 		p.interval, p.isTrial, p.trialStart, p.unpacedRate, p.checkedRate = target, true, now, rate, rate
 		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.interval*(probeDivisor-1)/probeDivisor)
 	}
-	isCongested := queueingFactor*p.queueingDelay >= maxInterval
-	if p.exemptsBlockingClients.Store(p.interval > 0 && !isCongested); !isCongested || p.isTrial {
-		p.clientDelay.Store(0)
-	} else {
+	p.isPaced.Store(p.interval > 0)
+	if p.interval > unextended && !p.isTrial {
 		p.clientDelay.Store(int64(clientDelayShare * float64(p.interval)))
+	} else {
+		p.clientDelay.Store(0)
 	}
 	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
 	p.requestCount, p.sampleCount, p.earlyBytes, p.lateBytes = 0, 0, 0, 0
@@ -219,8 +222,9 @@ func (p *Pacer) hasRateFallen(now time.Time) bool {
 }
 
 // hasRateRisen compares the requests since checkStart with Poisson arrivals at checkedRate.
+// It allows for the long round at checkStart, which the last of several event loops counts later.
 func (p *Pacer) hasRateRisen(now time.Time) bool {
-	expectedCount := p.checkedRate * now.Sub(p.checkStart).Seconds()
+	expectedCount := p.checkedRate * (now.Sub(p.checkStart) + p.interval).Seconds()
 	return float64(p.requestCount) > expectedCount/minRateShare+noiseDeviations*math.Sqrt(expectedCount)
 }
 
@@ -230,9 +234,23 @@ func (p *Pacer) isUnsteady() bool {
 	return 2*probeDivisor*p.lateBytes < totalBytes || probeDivisor*p.lateBytes > 2*totalBytes
 }
 
-// extendInterval returns interval, or a multiple of it if packets queue.
-func (p *Pacer) extendInterval(interval time.Duration, rate float64) time.Duration {
-	limit := min(queueingFactor*p.queueingDelay, maxCongestedInterval)
+func (p *Pacer) countBusyShards() (shardCount int) {
+	for _, count := range p.shardSamples {
+		if count >= minShardSamples {
+			shardCount++
+		}
+	}
+	return shardCount
+}
+
+// extendInterval returns interval, or a multiple of it if round trips are long. A node that is not busy only doubles it.
+func (p *Pacer) extendInterval(interval time.Duration, rate float64, shardCount int) time.Duration {
+	limit := min(roundTripFactor*p.roundTrip, maxExtendedInterval)
+	if shardCount < minExtendedShardCount {
+		return interval
+	} else if !p.isBusy {
+		limit = min(limit, 2*interval)
+	}
 	for interval > 0 && 2*interval <= limit && 2*rate*interval.Seconds() <= maxRoundRequests {
 		interval *= 2
 	}
@@ -242,13 +260,7 @@ func (p *Pacer) extendInterval(interval time.Duration, rate float64) time.Durati
 // chooseInterval returns the interval for rate requests a second, if that rate does not depend on it.
 // On a busy node it grows with each busy shard, which keeps the rate of entries constant.
 // Any other, unless it is crowded, has cores to spare, and takes the shortest that gathers minRoundRequests.
-func (p *Pacer) chooseInterval(rate float64) time.Duration {
-	shardCount := 0
-	for _, count := range p.shardSamples {
-		if count >= minShardSamples {
-			shardCount++
-		}
-	}
+func (p *Pacer) chooseInterval(rate float64, shardCount int) time.Duration {
 	if !p.isBusy && shardCount >= crowdedShardCount*p.coreCount && rate >= float64(crowdedRate*p.coreCount) {
 		return maxInterval
 	}

@@ -24,6 +24,9 @@ type loadModel struct {
 	missesTrialProbes bool
 	// missesProbes models callers that return through other nodes, which spreads their arrivals.
 	missesProbes bool
+	// countsLate models a loop that schedules its next round before another has counted their shared one.
+	countsLate       bool
+	unpacedStepCount int
 }
 
 func newLoadModel(coreCount, shardCount int) *loadModel {
@@ -43,6 +46,12 @@ func (m *loadModel) runLoad(duration time.Duration, countArrivals func(readCount
 		}
 		if isMissed := m.missesProbes || m.missesTrialProbes && m.isTrial; !probeTime.IsZero() && !isMissed {
 			m.RecordProbe(earlyCount, unreadCount-earlyCount)
+		}
+		if m.countsLate {
+			m.ScheduleRound(m.now)
+		}
+		if start.IsZero() {
+			m.unpacedStepCount++
 		}
 		m.CountRequests(unreadCount, func(index int) ids.ShardID { return ids.ShardID((m.servedCount + index) % m.shardCount) })
 		m.servedCount, readCount, unreadCount = m.servedCount+unreadCount, unreadCount, 0
@@ -100,27 +109,41 @@ func TestIntervalFollowsRateAndShards(t *testing.T) {
 	}
 }
 
-func TestIntervalFollowsLastingQueueingDelay(t *testing.T) {
+// runTicks returns the interval after tickCount ticks of 50 ms, with one request in each stepsPerRequest steps.
+func (m *loadModel) runTicks(tickCount, stepsPerRequest int, roundTrip time.Duration) time.Duration {
+	const tickSteps = 1000
+	step := 0
+	m.runLoad(time.Duration(tickCount)*tickSteps*timeStep, func(int) int {
+		if step++; step%tickSteps == 0 {
+			m.RecordRoundTrip(roundTrip)
+		}
+		return (stepsPerRequest - step%stepsPerRequest) / stepsPerRequest
+	})
+	return m.interval
+}
+
+func TestIntervalOfManyShardsFollowsLastingRoundTrip(t *testing.T) {
 	m := newLoadModel(4, 5)
-	runTicks := func(tickCount int, queueingDelay time.Duration) time.Duration {
-		const tickSteps = 1000
-		step := 0
-		m.runLoad(time.Duration(tickCount)*tickSteps*timeStep, func(int) int {
-			if step++; step%tickSteps == 0 {
-				m.RecordQueueingDelay(queueingDelay)
-			}
-			return step % 2 // 10,000 requests a second
-		})
-		return m.interval
-	}
-	require.Equal(t, 8*time.Millisecond, runTicks(40, 0))
-	require.Equal(t, 8*time.Millisecond, runTicks(8, time.Second), "a short stall")
+	require.Equal(t, 8*time.Millisecond, m.runTicks(40, 2, 0))
+	require.Equal(t, 8*time.Millisecond, m.runTicks(8, 2, time.Second), "a short stall")
 	require.Zero(t, m.GetClientDelay())
-	require.Equal(t, maxInterval, runTicks(100, 5*time.Millisecond))
-	require.Equal(t, maxCongestedInterval, runTicks(100, 20*time.Millisecond))
+	require.Equal(t, maxInterval, m.runTicks(100, 2, 2*time.Millisecond))
+	require.Equal(t, maxExtendedInterval, m.runTicks(100, 2, 3*time.Millisecond))
 	require.Equal(t, 9200*time.Microsecond, m.GetClientDelay())
-	require.Equal(t, 8*time.Millisecond, runTicks(100, 0))
+	require.Equal(t, 8*time.Millisecond, m.runTicks(100, 2, 0))
 	require.Zero(t, m.GetClientDelay())
+
+	require.Equal(t, maxInterval, newLoadModel(4, 5).runTicks(100, 20, time.Second), "a light load")
+	require.Equal(t, 4*time.Millisecond, newLoadModel(4, 1).runTicks(100, 2, time.Second), "one shard")
+}
+
+func TestChecksKeepPacingIfRoundsAreCountedLate(t *testing.T) {
+	m := newLoadModel(4, 5)
+	m.countsLate = true
+	require.Equal(t, maxExtendedInterval, m.runTicks(200, 2, 3*time.Millisecond))
+	m.unpacedStepCount = 0
+	m.runTicks(400, 2, 3*time.Millisecond)
+	require.Zero(t, m.unpacedStepCount)
 }
 
 func TestBlockingCallersKeepMostOfTheirThroughput(t *testing.T) {

@@ -161,7 +161,7 @@ func (f *frameStream) exchangeBatches() error {
 		var err error
 		if f.hasRequests() {
 			err = f.admitRequests(f.merger.add)
-			f.frames.Socket.SetUnpaced(f.requests.otherFields.IsBlocking && f.server.options.Pacer.ExemptsBlockingClients())
+			f.frames.Socket.SetUnpaced(f.requests.otherFields.IsBlocking && f.server.options.Pacer.IsPaced())
 		} else if err = f.receiveBatch(); errors.Is(err, eventloop.ErrWouldBlock) {
 			break
 		}

@@ -57,6 +57,13 @@ func (t *Tracker) GetQueueingDelay() time.Duration {
 	return t.queueingDelay
 }
 
+// GetRoundTrip returns the median distance to the live peers, plus GetQueueingDelay.
+func (t *Tracker) GetRoundTrip() time.Duration {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.baseRoundTrip + t.queueingDelay
+}
+
 // GetTimeoutExtension returns how much longer than usual node may be silent
 // before that suggests a failure. It is zero unless recent round trips, to that
 // node or to most, have waited in queues. Overload then causes no election.
@@ -75,14 +82,19 @@ func (t *Tracker) getTimeoutExtensionLocked(p *peer) time.Duration {
 }
 
 func (t *Tracker) updateQueueingDelayLocked() {
-	var delays []time.Duration
+	var delays, bases []time.Duration
 	for _, p := range t.peers {
 		if p.isLive() {
-			delays = append(delays, p.roundTrips.queueingDelay)
+			delays, bases = append(delays, p.roundTrips.queueingDelay), append(bases, p.roundTrips.base)
 		}
 	}
-	if t.queueingDelay = 0; len(delays) > 0 {
-		slices.Sort(delays)
-		t.queueingDelay = delays[(len(delays)-1)/2]
+	t.queueingDelay, t.baseRoundTrip = findMedian(delays), findMedian(bases)
+}
+
+// findMedian sorts durations. It returns the lower of two middle values, and zero if there is none.
+func findMedian(durations []time.Duration) time.Duration {
+	if slices.Sort(durations); len(durations) == 0 {
+		return 0
 	}
+	return durations[(len(durations)-1)/2]
 }

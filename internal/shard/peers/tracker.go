@@ -49,11 +49,11 @@ type Tracker struct {
 	peers map[ids.NodeID]*peer
 	// transients holds the nodes that share no shard, but were recently watched or sent a carried ping.
 	transients map[ids.NodeID]*peer
-	// lastTickTime, queueingDelay and campaignCredit are as of the last Tick.
-	lastTickTime, queueingDelay, campaignCredit time.Duration
-	lastPingTime, nextTimeRequest               time.Duration
-	voterSets                                   map[string]*voterSet
-	rounds                                      []*round // in order of their start
+	// lastTickTime, queueingDelay, baseRoundTrip and campaignCredit are as of the last Tick.
+	lastTickTime, queueingDelay, baseRoundTrip, campaignCredit time.Duration
+	lastPingTime, nextTimeRequest                              time.Duration
+	voterSets                                                  map[string]*voterSet
+	rounds                                                     []*round // in order of their start
 	// afterUnlock holds the sends and callbacks that must not run under mu.
 	afterUnlock []func()
 }
