@@ -9,13 +9,23 @@ import (
 )
 
 func TestCallerThatWaitsForEachResponseIsBlocking(t *testing.T) {
-	for pendingCount, expected := range map[int]bool{0: true, maxBlockingCallers - 1: true, maxBlockingCallers: false} {
+	for _, test := range []struct {
+		pendingCount int
+		delay        time.Duration
+		expected     bool
+	}{
+		{0, 2 * time.Millisecond, true},
+		{0, 5 * time.Millisecond, false},
+		{1, 2 * time.Millisecond, false},
+		{maxBlockingCallers - 1, 100 * time.Microsecond, true},
+		{maxBlockingCallers, 100 * time.Microsecond, false},
+	} {
 		var detector blockingDetector
 		for now := time.Second; now < 2*time.Second; now += 16 * time.Millisecond {
 			detector.recordResponse(now)
-			detector.recordRequest(pendingCount, now+100*time.Microsecond)
+			detector.recordRequest(test.pendingCount, now+test.delay)
 		}
-		require.Equal(t, expected, detector.isBlocking.Load(), "%d other requests", pendingCount)
+		require.Equal(t, test.expected, detector.isBlocking.Load(), "%+v", test)
 	}
 }
 
