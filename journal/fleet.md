@@ -91,3 +91,7 @@ With TLS, disks at 125 MiB/s, shards of 128 MiB and 150 s, **no request failed**
 |---|---|---|---|
 | As before | 84 us | 1.72 | 18 to 34; 118 ms |
 | 32 ms | 56 us | 1.33 | 29 to 37; 132 ms |
+
+## Longer rounds on both shapes
+
+The question, before 1,000 machines are borrowed: with rounds that follow the round trip, do 240 machines have the headroom for their on-sales and a zone's loss together? And what does a write cost on the fleet now, at 2,000 and at 200 writes/s a shard?
