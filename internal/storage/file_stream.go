@@ -44,7 +44,7 @@ type fileContent interface {
 // OpenExport opens. It writes nothing to disk, waits for no flush, and omits the
 // blocks of a sibling that shares a table. It copies the store's tables and
 // rewrites only its memory tables, or else rewrites every live row.
-// One task at a time may use it, and it must be closed.
+// Its caller yields the core between two calls. One task at a time may use it, and it must be closed.
 type FileStream struct {
 	store          *Store
 	snapshot       *Snapshot
@@ -182,8 +182,11 @@ func (f *FileStream) isCopyFaster() bool {
 	if tableCount := int64(f.tables.GetRemainingCount()); tableCount == 0 || fileBytes/tableCount < minCopiedTableBytes {
 		return false
 	}
-	garbage := s.measureGarbage(0)
-	return float64(garbage.sumBytes()) <= maxCopiedGarbageShare*float64(s.DiskBytes())
+	garbageBytes := s.DiskBytes() - s.EstimateLiveBytes()
+	if !s.engine.areCoresBusy.Load() { // Each sample yields, so on a saturated core they take seconds.
+		garbageBytes = s.measureGarbage(0).sumBytes()
+	}
+	return float64(garbageBytes) <= maxCopiedGarbageShare*float64(s.DiskBytes())
 }
 
 // addMetadataFiles adds the state's table, and a database that lists the copied tables and ingests the others.

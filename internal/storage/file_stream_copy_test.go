@@ -181,6 +181,19 @@ func TestStoreOfMostlyGarbageIsRewritten(t *testing.T) {
 	require.Equal(t, listRows(t, store), listRows(t, received))
 }
 
+func TestStreamOnBusyCoresSamplesNoGarbage(t *testing.T) {
+	n := newThreadedNode(t, storage.Options{})
+	n.engine.SetCoresBusy(true)
+	store := n.createStore()
+	defer store.DeferCompactions()()
+	for version := range byte(5) {
+		flushEffects(t, store, makeRows(version), ids.Index(version+1))
+	}
+	received, copiedBytes := n.receiveStore(n.openStream(store))
+	require.Positive(t, copiedBytes)
+	require.Equal(t, listRows(t, store), listRows(t, received))
+}
+
 func TestConcurrentStreamsCopyTablesWithoutHoldingThem(t *testing.T) {
 	n := newThreadedNode(t, storage.Options{MemoryBytes: 6 << 20, TableBytes: 4 << 20})
 	store := n.createStore()

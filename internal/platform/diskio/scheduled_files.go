@@ -99,9 +99,19 @@ func (f *foregroundReader) ReadAt(buffer []byte, offset int64) (int, error) {
 // backgroundReader fetches what the page cache lacks, a piece at a time.
 type backgroundReader struct {
 	vfs.File
-	limiter *limiter
+	limiter   *limiter
+	keepsCore bool
 	// lastPiece holds the start and the end of the last piece that was fetched.
 	lastPiece atomic.Pointer[[2]int64]
+}
+
+func (f *backgroundReader) admitPiece(byteCount int) {
+	if f.keepsCore {
+		f.limiter.yieldDisk()
+		f.limiter.bookPiece(byteCount, 1)
+	} else {
+		f.limiter.admitPiece(byteCount, 1)
+	}
 }
 
 func (f *backgroundReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -114,7 +124,7 @@ func (f *backgroundReader) ReadAt(buffer []byte, offset int64) (count int, err e
 			count += len(part)
 			continue
 		} else if !errors.Is(err, io.EOF) {
-			f.limiter.admitPiece(pieceBytes, 1)
+			f.admitPiece(pieceBytes)
 			f.lastPiece.Store(&[2]int64{start, start + int64(pieceBytes)})
 			_ = f.Prefetch(start, int64(pieceBytes)) // a hint
 		}

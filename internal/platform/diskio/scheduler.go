@@ -118,7 +118,7 @@ func (s *Scheduler) Unwrap() vfs.FS { return s.FS }
 func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	// The kernel's read-ahead would not be paced.
 	file, err := s.FS.Open(name, vfs.RandomReadsOption)
-	switch {
+	switch keepsCore := slices.Contains(options, vfs.OpenOption(keepCoreOption{})); {
 	case err != nil:
 		return nil, err
 	case slices.Contains(options, vfs.RandomReadsOption):
@@ -126,10 +126,23 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	case slices.Contains(options, vfs.OpenOption(scrubOption{})):
 		return &scrubReader{File: file, limiter: s.reads}, nil
 	case slices.Contains(options, vfs.SequentialReadsOption):
-		return &sequentialReader{backgroundReader: backgroundReader{File: file, limiter: s.reads}}, nil
+		return &sequentialReader{backgroundReader: backgroundReader{File: file, limiter: s.reads, keepsCore: keepsCore}}, nil
 	default:
-		return &backgroundReader{File: file, limiter: s.reads}, nil
+		return &backgroundReader{File: file, limiter: s.reads, keepsCore: keepsCore}, nil
 	}
+}
+
+// UnyieldingFS opens files for a task that yields the core between its own steps. Over a Scheduler,
+// their reads still yield the disk. On a saturated core, each further yield would take 25 ms or more.
+type UnyieldingFS struct{ vfs.FS }
+
+type keepCoreOption struct{}
+
+func (keepCoreOption) Apply(vfs.File) {}
+
+// Open implements vfs.FS.
+func (u UnyieldingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return u.FS.Open(name, append(slices.Clip(options), keepCoreOption{})...)
 }
 
 // OpenDir implements vfs.FS.

@@ -1,6 +1,9 @@
 package diskio
 
-import "unsafe"
+import (
+	"errors"
+	"unsafe"
+)
 
 // directAlignment suits the address, the offset and the size of a direct read on any disk.
 const directAlignment = 4096
@@ -33,22 +36,26 @@ func (f *sequentialReader) readAligned(buffer []byte, offset int64) (count int, 
 		part, start := buffer[count:min(count+f.limiter.getLargePieceBytes(), len(buffer))], offset+int64(count)
 		if !f.hasMissed {
 			// A miss starts to fill the page cache with all that was requested, so one page stands for the part.
-			isCached, _ := readCached(f.File, part[:directAlignment], start) // The next read repeats an error.
-			f.hasMissed = !isCached
+			f.hasMissed = isMiss(readCached(f.File, part[:directAlignment], start))
 		}
 		var partCount int
 		if f.hasMissed {
 			f.limiter.yieldDisk() // readDirect itself yields the core.
 			f.limiter.bookPiece(len(part), 1)
 			partCount, err = readDirect(f.File, part, start)
-		} else if isCached, _ := readCached(f.File, part, start); isCached {
+		} else if isCached, probeErr := readCached(f.File, part, start); isCached {
 			partCount = len(part)
 		} else {
-			f.limiter.admitPiece(len(part), 1)
+			f.admitPiece(len(part))
 			partCount, err = f.File.ReadAt(part, start)
-			f.hasMissed = true
+			f.hasMissed = isMiss(false, probeErr)
 		}
 		count += partCount
 	}
 	return count, err
+}
+
+// isMiss takes the result of readCached. tmpfs cannot tell, and its direct reads would only cost the task its core. The next read repeats any other error.
+func isMiss(isCached bool, err error) bool {
+	return !isCached && !errors.Is(err, errors.ErrUnsupported)
 }

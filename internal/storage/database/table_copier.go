@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
@@ -118,7 +119,7 @@ type TableContent struct {
 }
 
 func (t *TableContent) prepareCopy() (*tablefile.Copy, error) {
-	content, err := t.db.Tables.PrepareCopy(t.db.FS, t.path, t.span, t.table.Virtual)
+	content, err := t.db.Tables.PrepareCopy(diskio.UnyieldingFS{FS: t.db.FS}, t.path, t.span, t.table.Virtual)
 	if err == nil && !t.table.Virtual && uint64(content.Len()) != t.table.Size {
 		return nil, health.NewTableError(t.path, fmt.Errorf("the file has %d bytes; expected %d", content.Len(), t.table.Size))
 	}
