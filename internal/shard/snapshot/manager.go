@@ -41,6 +41,8 @@ const (
 	// core sends much in each turn. A node's transfers share maxWindowChunks, which fit the sender's queue.
 	minWindowChunks = 16
 	maxWindowChunks = 96
+	// Beside requests it starts at pacedWindowChunks, because on a slow link they queue behind the whole window.
+	pacedWindowChunks = 2
 	// repeatInterval is the period of repeated offers and pulls.
 	repeatInterval = 250 * time.Millisecond
 	// maxSilentIntervals without a message from the other end fail a transfer.

@@ -188,7 +188,11 @@ func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 		return minWindowChunks, 1
 	}
 	recentChunks := max(r.lastIntervalChunks, r.nextWrite-r.intervalStart)
-	windowChunks = max(min(minWindowChunks+recentChunks, maxWindowChunks/uint64(r.manager.GetIncomingCount())), minWindowChunks)
+	initialChunks := uint64(pacedWindowChunks)
+	if r.isUrgent() || r.pacer.isUnlimited {
+		initialChunks = minWindowChunks
+	}
+	windowChunks = min(initialChunks+recentChunks, max(maxWindowChunks/uint64(r.manager.GetIncomingCount()), minWindowChunks))
 	burstChunks := uint64(float64(r.getRate())*burstDuration.Seconds()) / chunkBytes
 	return windowChunks, max(min(windowChunks/pullsPerWindow, burstChunks, batchChunks), 1)
 }

@@ -122,9 +122,24 @@ func TestSlowLinkCarriesEachChunkAboutOnce(t *testing.T) {
 	}
 }
 
+// Requests that share the link wait behind every chunk that is queued on it.
+func TestPacedTransferQueuesLittleOnASlowLink(t *testing.T) {
+	const chunkDuration = 50 * time.Millisecond
+	f := newFixture(t, 1)
+	var idleTime, maxDelay time.Duration
+	f.sendOverSlowLink(func(int) (time.Duration, bool) {
+		idleTime = max(idleTime, f.Elapsed()) + chunkDuration
+		maxDelay = max(maxDelay, idleTime-f.Elapsed())
+		return chunkDuration, false
+	})
+	require.Less(t, maxDelay, 2*repeatInterval)
+}
+
 func TestLostWindowIsPulledAgainAtOnce(t *testing.T) {
 	f := newFixture(t, 1)
-	f.sendOverSlowLink(func(sentCount int) (time.Duration, bool) { return time.Millisecond, sentCount <= minWindowChunks })
+	f.sendOverSlowLink(func(sentCount int) (time.Duration, bool) {
+		return time.Millisecond, sentCount > minWindowChunks && sentCount <= 2*minWindowChunks // The window has grown to that size.
+	})
 	require.Less(t, f.Elapsed(), 3*time.Second)
 }
 

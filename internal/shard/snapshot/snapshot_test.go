@@ -49,6 +49,7 @@ type fixture struct {
 	// intercept may change a message, and returns how many copies arrive.
 	intercept func(*peerpb.SnapshotMessage) (copyCount int)
 	maxDelay  time.Duration
+	isUrgent  bool
 
 	streamErr, readErr, installErr error
 	openedCount, closedCount       int
@@ -123,7 +124,7 @@ func (f *fixture) openStream(_ bool, opened func(Stream, error)) {
 }
 
 func (f *fixture) send() *Transfer {
-	offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}}
+	offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7, Replicas: []*pb.Replica{{ReplicaId: 4, Urgent: f.isUrgent}}}, ToReplicaId: 4}
 	return f.sender.Send(receiverID, offer, f.openStream, func(err error) { f.results = append(f.results, err) })
 }
 
@@ -153,9 +154,9 @@ func (f *fixture) finish() {
 }
 
 func TestTransferSurvivesLossDuplicationAndReordering(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		f := newFixture(t, seed)
-		f.maxDelay = 2 * repeatInterval
+		f.maxDelay, f.isUrgent = 2*repeatInterval, seed >= 30
 		f.intercept = func(message *peerpb.SnapshotMessage) int {
 			if message.End != nil {
 				return 2
