@@ -68,12 +68,11 @@ func (n *node) hasReceiveSlot() bool {
 
 // getMaxSendCount allows one snapshot for a saturated link, and one for each saturated core. A snapshot
 // is paced, so their number sets what they take from the requests. More would also all end late.
+// Urgent moves all start at once: the requests of a child that waited for a second wave would time out.
 func (n *node) getMaxSendCount() int {
 	switch {
-	case n.overload == nil || n.overload.resource == pb.Resource_RESOURCE_DISK:
+	case n.overload == nil || n.overload.resource == pb.Resource_RESOURCE_DISK || n.needsUrgentMoves():
 		return machineMoveSlots
-	case n.needsUrgentMoves(): // One stream leaves gaps, as each of its steps waits for the core.
-		return max(int(n.Load.GetCoreCount()), 2)
 	case n.overload.resource == pb.Resource_RESOURCE_CPU:
 		return max(int(n.Load.GetCoreCount()), 1)
 	default:

@@ -19,8 +19,8 @@ const (
 	toleratedSkew         = 1.15
 	// A saturated node serves about its capacity, so only demand of minUnmetDemandRatio times that is a growing backlog.
 	minUnmetDemandRatio = 1.05
-	// An urgent move takes about a third of its source's core. Below minUrgentDemandRatio, that adds more to the backlog than its earlier end saves.
-	minUrgentDemandRatio = 1.25
+	// A move takes the same CPU at any pace, so while a backlog grows, the fastest adds the least to it. Below minUrgentDemandRatio, the reading may be a dip.
+	minUrgentDemandRatio = 1.1
 	// A move costs both nodes CPU. So a target without headroom must have at most maxBusyTargetShare of the source's work.
 	maxBusyTargetShare = 0.5
 	// A shard is hot if it takes minHotShare of its leader's capacity.
@@ -72,9 +72,7 @@ func (p *planner) relieve() {
 	r := p.newReliefRound()
 	overloaded = slices.DeleteFunc(overloaded, func(n *node) bool { return r.getExcess(n) <= 1 })
 	for _, n := range overloaded {
-		if !n.overload.isInferred { // A split cannot be undone.
-			r.splitHotShards(n)
-		}
+		r.splitHotShards(n)
 	}
 	for _, n := range overloaded {
 		r.shedLeaders(n)
@@ -190,16 +188,20 @@ func (r *reliefRound) shedLeaders(from *node) {
 
 // getDensity returns the work that moving s takes off the overloaded node n, for each byte copied.
 func (n *node) getDensity(s *shard) float64 {
-	return s.getWorkOn(n)[n.overload.dimension] / float64(s.Load.GetDiskBytes()+moveOverheadBytes)
+	shifted := s.getWorkOn(n)
+	if s.Leader == n.getID() && !slices.Contains(s.voters, n) { // The move is running.
+		shifted = s.leaderWork
+	}
+	return shifted[n.overload.dimension] / float64(s.Load.GetDiskBytes()+moveOverheadBytes)
 }
 
 // shedReplica starts the densest move that helps, and reports whether there was one.
 func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
-	// A shard that is busy will be free long before a far larger one has moved.
+	// A shard that is busy will be free long before a far larger one has moved. One that is leaving needs the source's link and cores.
 	const maxDensityRatio = 4
 	var minDensity float64
 	for _, s := range from.shards {
-		if s.pinned || !slices.Contains(s.voters, from) || s.ShardID() == ids.SystemShard {
+		if s.pinned || s.ShardID() == ids.SystemShard {
 			continue
 		}
 		if from.getDensity(s) < minDensity {
@@ -230,6 +232,9 @@ func (n *node) hasCPUDemand(ratio float64) bool {
 // findLeavingVoter returns the voter whose move would relieve from, or nil if s cannot move now. If from could not work
 // off a backlog, a hot shard's silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
 func (s *shard) findLeavingVoter(from *node) *node {
+	if !slices.Contains(s.voters, from) {
+		return nil
+	}
 	if s.canMove(from) {
 		return from
 	}

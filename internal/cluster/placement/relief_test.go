@@ -371,11 +371,11 @@ func TestShardFarBelowTheKnownCapacityOfACoreIsNotSplit(t *testing.T) {
 	}
 }
 
-func TestSaturatedNodeSendsOneSnapshotForEachCoreOrTwoUrgentOnes(t *testing.T) {
+func TestSaturatedNodeSendsOneSnapshotForEachCoreOrAllUrgentOnes(t *testing.T) {
 	for _, test := range []struct {
 		coreCount, writesPerSecond float64
 		sendCount                  int
-	}{{1, 200_000, 1}, {2, 200_000, 2}, {1, 300_000, 2}} {
+	}{{1, 195_000, 1}, {2, 195_000, 2}, {1, 300_000, 4}} {
 		m := newModel(18)
 		for _, n := range m.Nodes {
 			n.Load.CoreCount = test.coreCount
@@ -389,6 +389,38 @@ func TestSaturatedNodeSendsOneSnapshotForEachCoreOrTwoUrgentOnes(t *testing.T) {
 		}
 		require.Equal(t, map[ids.NodeID]int{1: test.sendCount, 2: test.sendCount, 3: test.sendCount}, sendCounts, test)
 	}
+}
+
+func TestLargeShardWithASlowVoterSplitsIntoChildrenThatCanMove(t *testing.T) {
+	m := newModel(7)
+	m.Nodes[1].Load.UnhealthyReason = "slow link"
+	m.addShard(150_000, 1, 2, 3)
+	m.Shards[0].Load.DiskBytes = 6 * childBytes
+	require.Equal(t, 6, m.decide()[0].PartCount)
+}
+
+func TestQuietShardsWaitForTheMovesOfHotOnes(t *testing.T) {
+	m := newModel(30)
+	m.snapshotBytesPerSecond = 1 << 20
+	m.addShard(300_000, 1, 2, 3)
+	m.splitShard(m.Shards[0], 6)
+	for leader := range ids.NodeID(3) {
+		m.addShard(5000, 1+leader, 1+(leader+1)%3, 1+(leader+2)%3)
+		m.Shards[len(m.Shards)-1].Load.DiskBytes = 16 << 20
+	}
+	actions := m.run(t, time.Second)
+	require.GreaterOrEqual(t, countActions(actions, MoveReplica), 6)
+	for _, action := range actions {
+		require.Greater(t, m.findShard(action.Shard).Load.WritesPerSecond, 5000.0, action)
+	}
+}
+
+func TestSaleOnAPeerOfASaturatedNodeSplitsBeforeQuietShardsMove(t *testing.T) {
+	m := newModel(12)
+	m.addShard(120_000, 1, 2, 3)
+	m.addShard(80_000, 4, 5, 6)
+	m.addShard(2000, 1, 4, 7)
+	require.True(t, slices.ContainsFunc(m.decide(), func(action Action) bool { return action.Kind == SplitShard && action.Shard == 3 }))
 }
 
 func TestOnlyRequestsBesideABulkLoadCountAsDemand(t *testing.T) {
