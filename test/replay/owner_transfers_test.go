@@ -11,10 +11,10 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-// repeatUntilSuccess adds retryArguments to each later attempt.
+// repeatUntilSuccess adds retryArguments to half of the later attempts, since a failed one may not have begun.
 func (o *owner) repeatUntilSuccess(arguments []string, retryArguments ...string) {
 	o.callStart = getTime()
-	for attempt := arguments; !o.t.Failed(); attempt = append(arguments, retryArguments...) {
+	for attempt := arguments; !o.t.Failed(); attempt = chooseOne(arguments, append(arguments, retryArguments...)) {
 		result := harness.RunOn(o.t, o.cluster, attempt...)
 		if result.ExitCode == 0 {
 			o.callCounts[arguments[0]]++

@@ -91,12 +91,16 @@ func (r *run) checkOwners(owners []*owner, watches []*stateWatch) {
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) { r.verifyReplicas(t, verified) }, harness.Timeout, time.Second)
 }
 
-// reshapeOwnedShard ignores failures, because its commands race with each other and with the faults.
 func (r *run) reshapeOwnedShard() {
+	r.reshapeShard([]byte(formatOwnedPartition(rand.IntN(ownerCount * ownedPartitionCount))))
+}
+
+// reshapeShard ignores failures, because its commands race with each other and with the faults.
+func (r *run) reshapeShard(key []byte) {
 	time.Sleep(rand.N(500 * time.Millisecond))
 	ctx, cancel := context.WithTimeout(r.t.Context(), 4*time.Second)
 	defer cancel()
-	admin, key := r.cluster.Admin(), []byte(formatOwnedPartition(rand.IntN(ownerCount*ownedPartitionCount)))
+	admin := r.cluster.Admin()
 	listing, err := admin.ListShards(ctx, &pb.ListShardsRequest{Start: key, End: keys.Successor(key)})
 	if err != nil || len(listing.Shards) == 0 {
 		return
