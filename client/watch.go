@@ -69,7 +69,7 @@ type Changes struct {
 	Cursor string
 	// Established means that every existing record has been yielded, and that every later change will be.
 	Established bool
-	// Every change that was logged before CompleteBefore has been yielded. It is the zero Time if that is unknown.
+	// Every change that committed before CompleteBefore has been yielded. It is the zero Time if that is unknown.
 	CompleteBefore time.Time
 }
 

@@ -194,9 +194,6 @@ func (o *owner) writeKeys(partitionCount int) {
 			o.setState(key, slotState{result.Version, string(value)})
 		}
 	}
-	if partitionCount > 1 && o.index < watchedOwnerCount {
-		o.checkScan() // It waits for the release of the locks, which is when a watch reports the transaction (WATCH-3).
-	}
 	o.logTransitions()
 }
 

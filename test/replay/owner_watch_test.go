@@ -19,6 +19,8 @@ type stateWatch struct {
 	states     []partitionState
 	// digests begins with the existing records of each partition.
 	digests [][]uint64
+	// marks has, for each of digests, the completeBefore of the earlier responses.
+	marks [][]time.Duration
 	// The watch began after start, and has every change before completeBefore.
 	start, completeBefore time.Duration
 }
@@ -29,7 +31,7 @@ func newStateWatch(r *run, partitionCount int) *stateWatch {
 	first := rand.IntN(min(partitionCount/length, chooseOne(2, partitionCount))) * length
 	w := &stateWatch{run: r, first: first, end: first + length, states: make([]partitionState, length), start: getTime()}
 	for index := range w.states {
-		w.digests = append(w.digests, []uint64{w.states[index].computeDigest()})
+		w.digests, w.marks = append(w.digests, []uint64{w.states[index].computeDigest()}), append(w.marks, []time.Duration{0})
 	}
 	return w
 }
@@ -46,8 +48,8 @@ func (w *stateWatch) followUntil(endTime time.Time, lifetime time.Duration) (isF
 		for _, event := range changes.Events {
 			w.applyEvent(event)
 		}
-		if w.cursor = changes.Cursor; changes.Established && changes.CompleteBefore.After(endTime) {
-			w.completeBefore = changes.CompleteBefore.Sub(startTime)
+		w.cursor, w.completeBefore = changes.Cursor, max(w.completeBefore, changes.CompleteBefore.Sub(startTime))
+		if changes.Established && changes.CompleteBefore.After(endTime) {
 			return true
 		} else if isSlow && rand.IntN(20) == 0 {
 			time.Sleep(rand.N(3 * time.Second))
@@ -95,6 +97,7 @@ func (w *stateWatch) applyEvent(event client.Event) {
 
 func (w *stateWatch) addState(index int, state partitionState) {
 	w.states[index], w.digests[index] = state, append(w.digests[index], state.computeDigest())
+	w.marks[index] = append(w.marks[index], w.completeBefore)
 }
 
 // runSessions leaves and resumes the watch a few times.
@@ -125,6 +128,11 @@ func (w *stateWatch) checkTransitions(owners []*owner) (count int) {
 			w.t.Errorf("the watch from %v to %v saw %d states of %s, of which %d match its log, before %+v", w.start, w.completeBefore, len(digests),
 				formatOwnedPartition(w.first+index), matchLength, log[min(matchEnd, len(log)-1)])
 			break
+		}
+		for offset, caused := range log[matchEnd-matchLength+1 : matchEnd] {
+			if mark := w.marks[index][offset+1]; caused.end < mark-maxClockError {
+				w.t.Errorf("the watch reported %+v of %s after the mark %v", caused, formatOwnedPartition(w.first+index), mark)
+			}
 		}
 	}
 	return count

@@ -343,7 +343,8 @@ func TestNodeRefusesStepFromClient(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
 		attempt, prepare := &pb.TxnAttempt{Home: []byte(homeSeat)}, NewPut(leftSeat, "forged")
 		prepare.Txn.Phase = &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, Attempt: attempt}
-		for _, request := range []*pb.Request{prepare, {Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}}} {
+		ordered := &pb.Request{Txn: NewPut(leftSeat, "ordered").Txn, Order: &pb.CommitOrder{}}
+		for _, request := range []*pb.Request{prepare, ordered, {Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}}} {
 			s.Contains(fmt.Sprint(s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, s.sendTxn(s.leader, request))), "only nodes may send")
 		}
 	})

@@ -271,10 +271,14 @@ func TestRandomMergesWithWatchers(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) { runWatchers(t, drawMergeOptions(seed), injectRandomMerges) })
 }
 
-func runWatchers(t *testing.T, options Options, injectFaults func(*Cluster)) {
+func newWatchedCluster(t *testing.T, options Options) *Cluster {
 	options.InitialVersion = max(options.InitialVersion, ids.MaxClusterVersion)
 	withNodeOptions(func(options *node.Options) { options.Config.LogHoldBytes = 1 << 30 })(&options)
-	c, hasTransactions := NewCluster(t, options), options.Seed%3 == 0
+	return NewCluster(t, options)
+}
+
+func runWatchers(t *testing.T, options Options, injectFaults func(*Cluster)) {
+	c, hasTransactions := newWatchedCluster(t, options), options.Seed%3 == 0
 	if c.StartWorkload(); hasTransactions {
 		c.StartTxnWorkload()
 	}
@@ -296,12 +300,16 @@ func runWatchers(t *testing.T, options Options, injectFaults func(*Cluster)) {
 			watchers = append(watchers, w)
 		}
 	}
+	checkWatchersUnderFaults(t, c, watchers, injectFaults, func() { healAndCheck(t, c) })
+}
+
+func checkWatchersUnderFaults(t *testing.T, c *Cluster, watchers []*Watcher, injectFaults func(*Cluster), checkCluster func()) {
 	hasFilledDisk := false
 	c.repeat(100*time.Millisecond, &c.isHealed, func() {
 		hasFilledDisk = hasFilledDisk || slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.isDiskFull })
 	})
 	injectFaults(c)
-	healAndCheck(t, c)
+	checkCluster()
 	checkWatchers(c)
 	for _, w := range watchers {
 		// A full disk keeps no log for watches, and a replica that is rebuilt has none from before.

@@ -31,13 +31,17 @@ func TestTransactionsUnderRandomFaults(t *testing.T) {
 			c := NewCluster(t, options)
 			c.StartTxnWorkload()
 			injectRandomFaults(c)
-			c.Heal()
-			c.recoverCluster()
-			require.True(t, c.RunUntil(func() bool { return c.TxnHistory.countSpanning() >= minTxnCount }, maxExtension),
-				"traffic was too thin: %v", c.TxnHistory.operations[len(c.TxnHistory.operations)-2*txnLoopCount])
-			report := c.Check()
-			t.Logf("%v simulated, %d of %d operations wrote several partitions: %+v",
-				c.Elapsed().Round(time.Second), c.TxnHistory.countSpanning(), len(c.TxnHistory.operations), report)
+			healAndCheckTransactions(t, c)
 		})
 	}
+}
+
+func healAndCheckTransactions(t *testing.T, c *Cluster) {
+	c.Heal()
+	c.recoverCluster()
+	require.True(t, c.RunUntil(func() bool { return c.TxnHistory.countSpanning() >= minTxnCount }, maxExtension),
+		"traffic was too thin: %v", c.TxnHistory.operations[len(c.TxnHistory.operations)-2*txnLoopCount])
+	report := c.Check()
+	t.Logf("%v simulated, %d of %d operations wrote several partitions: %+v",
+		c.Elapsed().Round(time.Second), c.TxnHistory.countSpanning(), len(c.TxnHistory.operations), report)
 }

@@ -164,6 +164,7 @@ func (w *Watcher) Check() {
 		partition := string(keys.Partition(event.Record.Key))
 		received[partition] = append(received[partition], index)
 	}
+	w.checkCommitOrder()
 	logged := c.monitor.listChanges(keys.Range{Start: w.request.Start, End: w.request.End})
 	for _, partition := range slices.Sorted(maps.Keys(logged)) {
 		w.checkPartition(partition, received[partition], logged[partition])

@@ -314,21 +314,25 @@ const (
 	TxnResolution_KIND_RELEASE TxnResolution_Kind = 2
 	// To the home: drops the decision, because every participant has been released or the deadline has passed.
 	TxnResolution_KIND_FORGET TxnResolution_Kind = 3
+	// To the home: returns the version of the commit, or zero, and changes nothing.
+	TxnResolution_KIND_QUERY TxnResolution_Kind = 320
 )
 
 // Enum value maps for TxnResolution_Kind.
 var (
 	TxnResolution_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_DECIDE",
-		2: "KIND_RELEASE",
-		3: "KIND_FORGET",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_DECIDE",
+		2:   "KIND_RELEASE",
+		3:   "KIND_FORGET",
+		320: "KIND_QUERY",
 	}
 	TxnResolution_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_DECIDE":      1,
 		"KIND_RELEASE":     2,
 		"KIND_FORGET":      3,
+		"KIND_QUERY":       320,
 	}
 )
 
@@ -429,7 +433,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type LoadMarkRequest_Action int32
@@ -491,7 +495,7 @@ func (x LoadMarkRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadMarkRequest_Action.Descriptor instead.
 func (LoadMarkRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type RestoreStep_Action int32
@@ -562,7 +566,7 @@ func (x RestoreStep_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreStep_Action.Descriptor instead.
 func (RestoreStep_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Replica_Role int32
@@ -619,7 +623,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Record struct {
@@ -2126,6 +2130,69 @@ func (x *TxnResolution) GetCommitVersion() uint64 {
 	return 0
 }
 
+// CommitOrder names the intents of a watched partition that may have committed before a write was sent.
+type CommitOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They have at most this version, in the shard that ends at shard_end.
+	ThroughVersion uint64 `protobuf:"varint,1,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
+	ShardEnd       []byte `protobuf:"bytes,2,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`
+	// The ascending id_low of attempts that were undecided after the write was sent. Their intents do not count.
+	UndecidedIds  []uint64 `protobuf:"fixed64,3,rep,packed,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitOrder) Reset() {
+	*x = CommitOrder{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitOrder) ProtoMessage() {}
+
+func (x *CommitOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
+func (*CommitOrder) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CommitOrder) GetThroughVersion() uint64 {
+	if x != nil {
+		return x.ThroughVersion
+	}
+	return 0
+}
+
+func (x *CommitOrder) GetShardEnd() []byte {
+	if x != nil {
+		return x.ShardEnd
+	}
+	return nil
+}
+
+func (x *CommitOrder) GetUndecidedIds() []uint64 {
+	if x != nil {
+		return x.UndecidedIds
+	}
+	return nil
+}
+
 // Failure explains a rejected or unknown outcome.
 type Failure struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2144,14 +2211,16 @@ type Failure struct {
 	// the records of its partition, and read that again. A unary call fails with ABORTED.
 	SnapshotLost bool `protobuf:"varint,7,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
 	// Only between nodes: some of the attempts whose locks the request met. It was not evaluated.
-	LockHolders   []*LockHolder `protobuf:"bytes,50,rep,name=lock_holders,json=lockHolders,proto3" json:"lock_holders,omitempty"`
+	LockHolders []*LockHolder `protobuf:"bytes,50,rep,name=lock_holders,json=lockHolders,proto3" json:"lock_holders,omitempty"`
+	// With one of lock_holders: the write met no lock, but that attempt may precede it in a watched partition.
+	Order         *CommitOrder `protobuf:"bytes,320,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2232,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2245,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2235,6 +2304,13 @@ func (x *Failure) GetLockHolders() []*LockHolder {
 	return nil
 }
 
+func (x *Failure) GetOrder() *CommitOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=splitkv.v1.Outcome" json:"outcome,omitempty"`
@@ -2256,7 +2332,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2344,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2357,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -2358,7 +2434,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2446,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2459,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoadRequest) GetRecords() []*Record {
@@ -2457,7 +2533,7 @@ type LoadMarkRequest struct {
 
 func (x *LoadMarkRequest) Reset() {
 	*x = LoadMarkRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2545,7 @@ func (x *LoadMarkRequest) String() string {
 func (*LoadMarkRequest) ProtoMessage() {}
 
 func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2558,7 @@ func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMarkRequest.ProtoReflect.Descriptor instead.
 func (*LoadMarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoadMarkRequest) GetAction() LoadMarkRequest_Action {
@@ -2548,7 +2624,7 @@ type LoadMark struct {
 
 func (x *LoadMark) Reset() {
 	*x = LoadMark{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2636,7 @@ func (x *LoadMark) String() string {
 func (*LoadMark) ProtoMessage() {}
 
 func (x *LoadMark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2649,7 @@ func (x *LoadMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMark.ProtoReflect.Descriptor instead.
 func (*LoadMark) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoadMark) GetGeneration() uint64 {
@@ -2644,7 +2720,7 @@ type LoadSession struct {
 
 func (x *LoadSession) Reset() {
 	*x = LoadSession{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2732,7 @@ func (x *LoadSession) String() string {
 func (*LoadSession) ProtoMessage() {}
 
 func (x *LoadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2745,7 @@ func (x *LoadSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
 func (*LoadSession) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadSession) GetId() []byte {
@@ -2726,7 +2802,7 @@ type LoadSessionStatus struct {
 
 func (x *LoadSessionStatus) Reset() {
 	*x = LoadSessionStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2814,7 @@ func (x *LoadSessionStatus) String() string {
 func (*LoadSessionStatus) ProtoMessage() {}
 
 func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2827,7 @@ func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
 func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadSessionStatus) GetShardStart() []byte {
@@ -2791,7 +2867,7 @@ type LoadReceipt struct {
 
 func (x *LoadReceipt) Reset() {
 	*x = LoadReceipt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2879,7 @@ func (x *LoadReceipt) String() string {
 func (*LoadReceipt) ProtoMessage() {}
 
 func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2892,7 @@ func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
 func (*LoadReceipt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadReceipt) GetVersion() uint64 {
@@ -2861,7 +2937,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2949,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2962,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -2934,7 +3010,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3022,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3035,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreStep) GetAction() RestoreStep_Action {
@@ -3013,7 +3089,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3101,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3114,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreFence) GetStart() []byte {
@@ -3112,7 +3188,7 @@ type TxnLink struct {
 
 func (x *TxnLink) Reset() {
 	*x = TxnLink{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3200,7 @@ func (x *TxnLink) String() string {
 func (*TxnLink) ProtoMessage() {}
 
 func (x *TxnLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3213,7 @@ func (x *TxnLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLink.ProtoReflect.Descriptor instead.
 func (*TxnLink) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TxnLink) GetStart() []byte {
@@ -3178,7 +3254,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3266,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3279,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreStatus) GetFences() []*RestoreFence {
@@ -3249,14 +3325,16 @@ type Request struct {
 	// The caller does not look for the leader, so it needs routes only if generation is stale.
 	ViaGateway bool `protobuf:"varint,40,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
 	// The sender has chosen a follower for this read, after Response.spread_reads.
-	ToFollower    bool `protobuf:"varint,70,opt,name=to_follower,json=toFollower,proto3" json:"to_follower,omitempty"`
+	ToFollower bool `protobuf:"varint,70,opt,name=to_follower,json=toFollower,proto3" json:"to_follower,omitempty"`
+	// Only between nodes, for a write that has failed with Failure.order.
+	Order         *CommitOrder `protobuf:"bytes,320,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3346,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3359,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Request) GetId() uint64 {
@@ -3382,6 +3460,13 @@ func (x *Request) GetToFollower() bool {
 	return false
 }
 
+func (x *Request) GetOrder() *CommitOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3434,7 +3519,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3531,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3544,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3650,7 +3735,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3747,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3760,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -3704,7 +3789,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3801,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3814,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -3771,7 +3856,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3868,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3881,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -3849,7 +3934,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3946,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3959,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -3943,7 +4028,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4040,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4053,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -4030,7 +4115,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4127,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4140,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -4114,7 +4199,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4211,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4224,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -4182,7 +4267,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4279,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4292,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -4243,7 +4328,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4340,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4353,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4440,17 +4525,23 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"LockHolder\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
-	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xac\x02\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xbd\x02\n" +
 	"\rTxnResolution\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.splitkv.v1.TxnResolution.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
 	"\vparticipant\x18\x03 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12%\n" +
-	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"P\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
 	"\fKIND_RELEASE\x10\x02\x12\x0f\n" +
-	"\vKIND_FORGET\x10\x03\"\xc0\x04\n" +
+	"\vKIND_FORGET\x10\x03\x12\x0f\n" +
+	"\n" +
+	"KIND_QUERY\x10\xc0\x02\"x\n" +
+	"\vCommitOrder\x12'\n" +
+	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x1b\n" +
+	"\tshard_end\x18\x02 \x01(\fR\bshardEnd\x12#\n" +
+	"\rundecided_ids\x18\x03 \x03(\x06R\fundecidedIds\"\xf0\x04\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -4459,7 +4550,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
 	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\x12#\n" +
 	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\x129\n" +
-	"\flock_holders\x182 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\"\xe6\x01\n" +
+	"\flock_holders\x182 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\x12.\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xe6\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -4568,7 +4660,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06others\x18\x04 \x03(\v2\x13.splitkv.v1.TxnLinkR\x06others\"l\n" +
 	"\rRestoreStatus\x120\n" +
 	"\x06fences\x18\x01 \x03(\v2\x18.splitkv.v1.RestoreFenceR\x06fences\x12)\n" +
-	"\x05links\x18\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x05links\"\xf2\x04\n" +
+	"\x05links\x18\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x05links\"\xa2\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
@@ -4590,7 +4682,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vvia_gateway\x18( \x01(\bR\n" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
-	"toFollower\"\xa9\b\n" +
+	"toFollower\x12.\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xa9\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4714,7 +4807,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnState)(0),               // 0: splitkv.v1.TxnState
 	(Outcome)(0),                // 1: splitkv.v1.Outcome
@@ -4746,30 +4839,31 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*TxnParticipant)(nil),      // 27: splitkv.v1.TxnParticipant
 	(*LockHolder)(nil),          // 28: splitkv.v1.LockHolder
 	(*TxnResolution)(nil),       // 29: splitkv.v1.TxnResolution
-	(*Failure)(nil),             // 30: splitkv.v1.Failure
-	(*WriteResponse)(nil),       // 31: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),         // 32: splitkv.v1.LoadRequest
-	(*LoadMarkRequest)(nil),     // 33: splitkv.v1.LoadMarkRequest
-	(*LoadMark)(nil),            // 34: splitkv.v1.LoadMark
-	(*LoadSession)(nil),         // 35: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil),   // 36: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),         // 37: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil),   // 38: splitkv.v1.IdempotencyResult
-	(*RestoreStep)(nil),         // 39: splitkv.v1.RestoreStep
-	(*RestoreFence)(nil),        // 40: splitkv.v1.RestoreFence
-	(*TxnLink)(nil),             // 41: splitkv.v1.TxnLink
-	(*RestoreStatus)(nil),       // 42: splitkv.v1.RestoreStatus
-	(*Request)(nil),             // 43: splitkv.v1.Request
-	(*Response)(nil),            // 44: splitkv.v1.Response
-	(*RelayAdvice)(nil),         // 45: splitkv.v1.RelayAdvice
-	(*Relay)(nil),               // 46: splitkv.v1.Relay
-	(*RequestBatch)(nil),        // 47: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),       // 48: splitkv.v1.ResponseBatch
-	(*Replica)(nil),             // 49: splitkv.v1.Replica
-	(*Shard)(nil),               // 50: splitkv.v1.Shard
-	(*Route)(nil),               // 51: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),    // 52: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),   // 53: splitkv.v1.GetRoutesResponse
+	(*CommitOrder)(nil),         // 30: splitkv.v1.CommitOrder
+	(*Failure)(nil),             // 31: splitkv.v1.Failure
+	(*WriteResponse)(nil),       // 32: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),         // 33: splitkv.v1.LoadRequest
+	(*LoadMarkRequest)(nil),     // 34: splitkv.v1.LoadMarkRequest
+	(*LoadMark)(nil),            // 35: splitkv.v1.LoadMark
+	(*LoadSession)(nil),         // 36: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil),   // 37: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),         // 38: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil),   // 39: splitkv.v1.IdempotencyResult
+	(*RestoreStep)(nil),         // 40: splitkv.v1.RestoreStep
+	(*RestoreFence)(nil),        // 41: splitkv.v1.RestoreFence
+	(*TxnLink)(nil),             // 42: splitkv.v1.TxnLink
+	(*RestoreStatus)(nil),       // 43: splitkv.v1.RestoreStatus
+	(*Request)(nil),             // 44: splitkv.v1.Request
+	(*Response)(nil),            // 45: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 46: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 47: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 48: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 49: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 50: splitkv.v1.Replica
+	(*Shard)(nil),               // 51: splitkv.v1.Shard
+	(*Route)(nil),               // 52: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 53: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 54: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	10, // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -4790,7 +4884,7 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 15: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
 	25, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	44, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	45, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
 	25, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
 	5,  // 21: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
@@ -4798,77 +4892,79 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	27, // 23: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
 	6,  // 24: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
 	28, // 25: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
-	1,  // 26: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	10, // 27: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	30, // 28: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	10, // 29: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
-	10, // 30: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	19, // 31: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	10, // 32: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	38, // 33: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	35, // 34: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	33, // 35: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
-	7,  // 36: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
-	37, // 37: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	8,  // 38: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
-	40, // 39: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
-	10, // 40: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
-	19, // 41: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
-	41, // 42: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
-	40, // 43: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
-	41, // 44: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
-	24, // 45: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	13, // 46: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	15, // 47: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	32, // 48: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	22, // 49: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
-	39, // 50: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
-	29, // 51: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	52, // 52: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	1,  // 53: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	10, // 54: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	30, // 55: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	10, // 56: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	36, // 57: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	34, // 58: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	22, // 59: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
-	42, // 60: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
-	51, // 61: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	45, // 62: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 63: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	27, // 64: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	46, // 65: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	43, // 66: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	44, // 67: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	9,  // 68: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	49, // 69: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	50, // 70: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	51, // 71: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	11, // 72: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	13, // 73: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	15, // 74: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	20, // 75: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	21, // 76: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	22, // 77: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
-	23, // 78: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	24, // 79: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	52, // 80: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	47, // 81: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	12, // 82: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	14, // 83: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	16, // 84: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	31, // 85: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	31, // 86: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	31, // 87: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
-	31, // 88: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	31, // 89: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	53, // 90: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	48, // 91: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	82, // [82:92] is the sub-list for method output_type
-	72, // [72:82] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	30, // 26: splitkv.v1.Failure.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 27: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
+	10, // 28: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	31, // 29: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	10, // 30: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	10, // 31: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	19, // 32: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	10, // 33: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	39, // 34: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	36, // 35: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	34, // 36: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
+	7,  // 37: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
+	38, // 38: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	8,  // 39: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
+	41, // 40: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
+	10, // 41: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
+	19, // 42: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
+	42, // 43: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
+	41, // 44: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
+	42, // 45: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
+	24, // 46: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	13, // 47: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	15, // 48: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	33, // 49: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	22, // 50: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	40, // 51: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
+	29, // 52: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	53, // 53: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	30, // 54: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 55: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	10, // 56: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	31, // 57: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	10, // 58: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	37, // 59: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	35, // 60: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	22, // 61: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	43, // 62: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
+	52, // 63: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	46, // 64: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 65: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	27, // 66: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	47, // 67: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	44, // 68: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	45, // 69: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	9,  // 70: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	50, // 71: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	51, // 72: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	52, // 73: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	11, // 74: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	13, // 75: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	15, // 76: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	20, // 77: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	21, // 78: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	22, // 79: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	23, // 80: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	24, // 81: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	53, // 82: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	48, // 83: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	12, // 84: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	14, // 85: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	16, // 86: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	32, // 87: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	32, // 88: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	32, // 89: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	32, // 90: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	32, // 91: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	54, // 92: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	49, // 93: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	84, // [84:94] is the sub-list for method output_type
+	74, // [74:84] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -4884,7 +4980,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

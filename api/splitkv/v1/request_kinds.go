@@ -224,8 +224,11 @@ func (r *Request) GetRequiredFeature() (feature ids.Feature, description string)
 // FirstKey returns the key whose owner serves the request, which must be valid.
 func (r *Request) FirstKey() []byte { return r.Kind().getFirstKey(r) }
 
-// CopyOperation makes r share the operation of source, which must be valid.
-func (r *Request) CopyOperation(source *Request) { source.Kind().copyOperation(r, source) }
+// CopyOperation makes r share the operation and the order of source, which must be valid.
+func (r *Request) CopyOperation(source *Request) {
+	source.Kind().copyOperation(r, source)
+	r.Order = source.Order
+}
 
 // WriteID returns the request's retry identity, or nil.
 func (r *Request) WriteID() *WriteID {

@@ -11,11 +11,11 @@ func TestEveryOperationHasItsKind(t *testing.T) {
 	fields := (&Request{}).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if field.Message() == nil {
+		if field.Message() == nil || field.Name() == "order" {
 			require.Same(t, KindNone, GetKindOfField(field.Number()))
 			continue
 		}
-		request, copied := &Request{}, &Request{}
+		request, copied := &Request{Order: &CommitOrder{ThroughVersion: 1}}, &Request{}
 		request.ProtoReflect().Mutable(field)
 		require.Equal(t, string(field.Name()), request.Kind().Name)
 		require.Same(t, request.Kind(), GetKindOfField(field.Number()))

@@ -112,7 +112,7 @@ func (r *TxnResolution) getFirstKey() []byte {
 }
 
 func (r *TxnResolution) validate() error {
-	if r.Kind < TxnResolution_KIND_DECIDE || r.Kind > TxnResolution_KIND_FORGET || r.Attempt == nil {
+	if _, isKnown := TxnResolution_Kind_name[int32(r.Kind)]; !isKnown || r.Kind == TxnResolution_KIND_UNSPECIFIED || r.Attempt == nil {
 		return fmt.Errorf("resolution has unknown kind %v, or no attempt", r.Kind)
 	}
 	return cmp.Or(ValidateRecord(r.getFirstKey(), nil), validateNoUnknownField("TxnResolution", r.unknownFields))

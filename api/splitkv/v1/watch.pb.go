@@ -162,7 +162,7 @@ type WatchResponse struct {
 	Cursor []byte        `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The watch covers its whole range: every existing record has been sent, and every later change will be.
 	Established bool `protobuf:"varint,3,opt,name=established,proto3" json:"established,omitempty"`
-	// Every change that was logged before this cluster time has been sent. Zero if that is unknown.
+	// Every change that committed before this cluster time has been sent. Zero if that is unknown.
 	CompleteBeforeMicros int64 `protobuf:"varint,4,opt,name=complete_before_micros,json=completeBeforeMicros,proto3" json:"complete_before_micros,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

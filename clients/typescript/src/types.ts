@@ -141,6 +141,6 @@ export interface Changes {
   cursor: string;
   /** Every existing record has been yielded, and every later change will be. */
   established: boolean;
-  /** Every change that was logged before this time has been yielded. */
+  /** Every change that committed before this time has been yielded. */
   completeBefore: Date | undefined;
 }

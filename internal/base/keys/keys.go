@@ -27,6 +27,14 @@ func IsInPartition(key, partition []byte) bool {
 	return bytes.HasPrefix(key, partition) && (len(key) == length || length > 0 && partition[length-1] == PartitionSeparator)
 }
 
+// GetPartitionRange returns the keys that share the partition of key.
+func GetPartitionRange(key []byte) Range {
+	if bytes.IndexByte(key, PartitionSeparator) < 0 {
+		return Range{Start: key, End: Successor(key)}
+	}
+	return Range{Start: Partition(key), End: PrefixEnd(Partition(key))}
+}
+
 // IsPartitionBoundary reports whether every partition lies wholly on one side of key.
 func IsPartitionBoundary(key []byte) bool { return len(Partition(key)) == len(key) }
 

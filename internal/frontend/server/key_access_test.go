@@ -77,7 +77,7 @@ func listUnkeyedRequests() (allowed, denied map[string]*pb.Request) {
 
 func TestEveryRequestKindHasPrefixCase(t *testing.T) {
 	allowed, denied := listUnkeyedRequests()
-	isTested := map[string]bool{}
+	isTested := map[string]bool{"order": true} // It is no operation, and nodes refuse it from every client.
 	for _, requests := range []map[string]*pb.Request{listKeyedRequests(allowedKey), allowed, denied} {
 		for _, request := range requests {
 			isTested[request.Kind().Name] = true

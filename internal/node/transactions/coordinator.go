@@ -9,7 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
-var stepFromClient = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "request sets phase or resolution, which only nodes may send"}
+var stepFromClient = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "request sets phase, resolution or order, which only nodes may send"}
 
 // Coordinator runs the transactions that its node receives from clients.
 type Coordinator struct {
@@ -48,7 +48,7 @@ func newCoordinator(s *sender) *Coordinator {
 
 // TakeRequests returns those of a client's requests that go straight to their shards, and answers the others.
 func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder) []*pb.Request {
-	isTaken := func(request *pb.Request) bool { return request.IsTxnStep() || request.Txn.NeedsCoordinator() }
+	isTaken := func(request *pb.Request) bool { return isInternal(request) || request.Txn.NeedsCoordinator() }
 	firstIndex := slices.IndexFunc(requests, isTaken)
 	if firstIndex < 0 {
 		return requests
@@ -64,8 +64,10 @@ func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder) 
 	return others
 }
 
+func isInternal(request *pb.Request) bool { return request.IsTxnStep() || request.Order != nil }
+
 func (c *Coordinator) startTransaction(request *pb.Request, responder Responder) *pb.Failure {
-	if request.IsTxnStep() {
+	if isInternal(request) {
 		return stepFromClient
 	}
 	if err := request.ValidateFromClient(); err != nil {

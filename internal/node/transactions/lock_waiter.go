@@ -37,6 +37,8 @@ type LockWaiter struct {
 	account  *budget.Account
 	blockers map[holderKey]*blocker
 	claims   claimTable
+	// orderQueues is keyed by partition.
+	orderQueues map[string]*orderQueue
 	// prepares has the waiting prepares, so that an abort can end them. prepareCount is its length.
 	prepares     map[holderKey]*waitingCall
 	prepareCount atomic.Int64
@@ -50,6 +52,8 @@ type waitingCall struct {
 	timeoutOutcome pb.Outcome
 	// suspension is nil while the request is executing, and once it has been answered.
 	suspension *suspension
+	// order replaces that of the request.
+	order *pb.CommitOrder
 	// blockedCount is how often the request has met a lock.
 	blockedCount int
 	// hasYielded is set once the request has waited for a claimant, until it is executed.
@@ -65,12 +69,16 @@ type suspension struct {
 }
 
 func newLockWaiter(s *sender) *LockWaiter {
-	return &LockWaiter{sender: s, account: s.Queues.NewAccount(), blockers: map[holderKey]*blocker{}, prepares: map[holderKey]*waitingCall{}}
+	return &LockWaiter{
+		sender: s, account: s.Queues.NewAccount(),
+		blockers: map[holderKey]*blocker{}, orderQueues: map[string]*orderQueue{}, prepares: map[holderKey]*waitingCall{},
+	}
 }
 
 // CanWait reports whether a request that has met a lock goes to AddLockedCall. Otherwise origin gets the response.
 func (w *LockWaiter) CanWait(request *pb.Request, origin Responder) bool {
-	return !request.Txn.GetPhase().GetNoWait() && !w.sender.hasSent(origin)
+	isFirstResolution := request.Resolution != nil && request.Order == nil // The waiter's own releases have no waitingCall yet.
+	return !request.Txn.GetPhase().GetNoWait() && (isFirstResolution || !w.sender.hasSent(origin))
 }
 
 // AddLockedCall takes the response of a call that has met a lock.
@@ -101,7 +109,7 @@ func getPrepareKey(prepare *pb.TxnRequest) holderKey {
 func (c *Call) getByteCount() int { return c.Request.EstimateBytes() + admission.RequestOverheadBytes }
 
 func (w *LockWaiter) addCall(call Call) *waitingCall {
-	c := &waitingCall{Call: call, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED, isCanceled: !w.account.HasRoom(0)}
+	c := &waitingCall{Call: call, order: call.Request.Order, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED, isCanceled: !w.account.HasRoom(0)}
 	c.priority = cmp.Or(call.getAttempt().GetPriorityMicros(), int64(w.sender.GetClusterTime()))
 	c.cancelTimer = w.sender.postAfter(call.Deadline.GetExpiry()-w.sender.Runtime.Elapsed(), func() { w.cancelCall(c) })
 	if w.account.Add(c.getByteCount()); isPrepare(call.Request) {
@@ -173,9 +181,14 @@ func (w *LockWaiter) executeCall(c *waitingCall) {
 		return
 	}
 	c.hasYielded = false
+	w.sender.sendRequest(w.copyRequest(c), responseHandler{receive: func(response *pb.Response) { w.receiveResponse(c, response) }, hasRoom: c.HasRoom})
+}
+
+func (w *LockWaiter) copyRequest(c *waitingCall) *pb.Request {
 	request := &pb.Request{RemainingMs: c.Deadline.GetRemainingMs(w.sender.Runtime.Elapsed())}
 	request.CopyOperation(c.Request)
-	w.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) { w.receiveResponse(c, response) }, hasRoom: c.HasRoom})
+	request.Order = c.order
+	return request
 }
 
 func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
@@ -183,7 +196,17 @@ func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
 		w.finishCall(c, response)
 		return
 	}
-	holders := response.Failure.LockHolders
+	if c.timeoutOutcome = max(c.timeoutOutcome, response.Outcome); response.Failure.Order != nil {
+		w.awaitOrder(c, response.Failure)
+	} else {
+		w.awaitLocks(c, response.Failure.LockHolders)
+	}
+	if c.isCanceled { // Its blockers are still resolved, so that its retry succeeds.
+		w.cancelCall(c)
+	}
+}
+
+func (w *LockWaiter) awaitLocks(c *waitingCall, holders []*pb.LockHolder) {
 	if c.blockedCount++; c.blockedCount == 1 {
 		w.sender.counters.LockWaits.Add(1)
 	}
@@ -191,12 +214,8 @@ func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
 	if c.blockedCount > 1 || c.Request.IsTxnStep() {
 		w.claims.addClaims(c, holders)
 	}
-	c.timeoutOutcome = max(c.timeoutOutcome, response.Outcome)
 	waiting := c.suspend(len(holders))
 	for _, holder := range holders {
 		w.awaitRelease(holder, waiting)
-	}
-	if c.isCanceled { // Its blockers are still resolved, so that its retry succeeds.
-		w.cancelCall(c)
 	}
 }

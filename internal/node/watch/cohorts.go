@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
@@ -15,9 +14,9 @@ import (
 // each record it. A reply then takes time only for those that it has events for.
 // Each is its watcher's only subscription, and has one position.
 type cohortSet struct {
-	// position covers the ranges of all cohorts. Its index and nodeIDs, and logTime, apply to every member.
+	// position covers the ranges of all cohorts. Its index and nodeIDs, and progress, apply to every member.
 	position
-	logTime ids.Timestamp
+	progress progress
 	// cohorts is sorted by range.
 	cohorts []*cohort
 }
@@ -42,8 +41,8 @@ type member struct {
 }
 
 // grantAllowance lets the cohort respond for a watcher that has sent all events up to the set's position.
-func (m *member) grantAllowance(logTime ids.Timestamp) {
-	if w := m.subscription.watcher; len(w.pending) == 0 && w.isEstablished && w.completeBefore <= logTime {
+func (m *member) grantAllowance(reached progress) {
+	if w := m.subscription.watcher; len(w.pending) == 0 && w.isEstablished && w.deliveredProgress.completeBefore <= reached.completeBefore {
 		m.allowance = w.window.getAllowance(w.stream.windowCost)
 		w.grantedCost = m.allowance
 	}
@@ -53,7 +52,7 @@ func (m *member) grantAllowance(logTime ids.Timestamp) {
 func (m *member) revokeAllowance() {
 	if w := m.subscription.watcher; m.allowance > 0 {
 		w.window.addCost(w.grantedCost-m.allowance, w.stream.windowCost) // too little to report
-		w.delivered, w.completeBefore = w.listPositions(w.delivered), max(w.completeBefore, w.findOldestLogTime())
+		w.delivered, w.deliveredProgress = w.listPositions(w.delivered), maxProgress(w.deliveredProgress, w.findLeastProgress())
 		w.deliveryTime, w.grantedCost, m.allowance = max(w.deliveryTime, m.subscription.cohort.responseTime), 0, 0
 	}
 }
@@ -65,7 +64,7 @@ func (c *cohortSet) tryAdd(s *subscription) bool {
 		return false
 	}
 	if len(c.cohorts) == 0 {
-		c.position, c.logTime = added, s.logTime
+		c.position, c.progress = added, progress{} // That of s may come from a parent with other keys.
 	}
 	w := s.watcher
 	index, exists := slices.BinarySearchFunc(c.cohorts, w.codec, func(other *cohort, codec cursorCodec) int {
@@ -101,21 +100,21 @@ func (c *cohortSet) removeLast() *subscription {
 	return nil
 }
 
-// copySharedPosition must precede each use of a member's positions or logTime.
+// copySharedPosition must precede each use of a member's positions or progress.
 func (s *subscription) copySharedPosition() {
 	if s.cohort != nil && s.feed.current.index >= s.positions[0].index {
-		s.setPosition(s.feed.current.position, s.feed.current.logTime)
+		s.setPosition(s.feed.current.position, s.feed.current.progress)
 	}
 }
 
-func (s *subscription) setPosition(shared position, logTime ids.Timestamp) {
-	s.positions[0].index, s.positions[0].nodeIDs, s.logTime = shared.index, shared.nodeIDs, max(s.logTime, logTime)
+func (s *subscription) setPosition(shared position, reached progress) {
+	s.positions[0].index, s.positions[0].nodeIDs, s.progress = shared.index, shared.nodeIDs, maxProgress(s.progress, reached)
 }
 
 // applyChanges requires changes that cover the set's range, from its index on.
 func (c *cohortSet) applyChanges(h *Hub, changes *changeBatch, now time.Duration) {
 	const prefetchDistance = 8
-	next, logTime := changes.advancePositions(positions{c.position})[0], max(c.logTime, ids.Timestamp(changes.LogTimeMicros))
+	next, reached := changes.advancePositions(positions{c.position})[0], maxProgress(c.progress, changes.getProgress())
 	hasEmptyCohorts, byKey := false, changes.byKey
 	for index, visited := range c.cohorts {
 		if index+prefetchDistance < len(c.cohorts) {
@@ -131,10 +130,10 @@ func (c *cohortSet) applyChanges(h *Hub, changes *changeBatch, now time.Duration
 		}
 		h.eventsBuffer = changes.appendEvents(h.eventsBuffer[:0], byKey, positions{{Range: visited.codec.watched, index: c.index}})
 		if len(h.eventsBuffer) > 0 || now-visited.responseTime >= progressInterval {
-			visited.sendResponse(h, h.eventsBuffer, next, logTime, now)
+			visited.sendResponse(h, h.eventsBuffer, next, reached, now)
 		}
 	}
-	if c.position, c.logTime = next, logTime; hasEmptyCohorts {
+	if c.position, c.progress = next, reached; hasEmptyCohorts {
 		c.removeEmptyCohorts()
 	}
 }
@@ -149,8 +148,8 @@ func (c *cohortSet) removeEmptyCohorts() {
 }
 
 // sendResponse precedes the set's advance to next, so a watcher that takes no events is suspended before them.
-func (c *cohort) sendResponse(h *Hub, events []byte, next position, logTime ids.Timestamp, now time.Duration) {
-	response := h.encodeResponse(events, c.codec, positions{next}, logTime)
+func (c *cohort) sendResponse(h *Hub, events []byte, next position, reached progress, now time.Duration) {
+	response := h.encodeResponse(events, c.codec, positions{next}, reached.completeBefore)
 	cost := getResponseCost(response)
 	for index := range c.members {
 		m := &c.members[index]
@@ -162,9 +161,9 @@ func (c *cohort) sendResponse(h *Hub, events []byte, next position, logTime ids.
 		}
 		m.revokeAllowance()
 		if s := m.subscription; s.watcher.addEvents(response[:len(events):len(events)]) {
-			s.setPosition(next, logTime)
+			s.setPosition(next, reached)
 			s.watcher.respond(now)
-			m.grantAllowance(logTime)
+			m.grantAllowance(reached)
 		}
 	}
 	c.responseTime = now

@@ -225,7 +225,7 @@ func (f *feed) applyStart(s *subscription, changes *changeBatch) {
 		s.splitAt(started.End).joinFirstFeed()
 	}
 	if len(s.positions) == 1 { // Earlier pages are older than this one.
-		s.logTime = ids.Timestamp(changes.LogTimeMicros)
+		s.progress = changes.getProgress()
 	}
 	f.hub.assignFeed(s, feedKey{changes.Shard.ShardID(), peerpb.WatchQuery_KIND_CATCH_UP})
 }
@@ -248,7 +248,7 @@ func (f *feed) applyChanges(s *subscription, changes *changeBatch) {
 	if !isCovered && !shard.Contains(s.positions[0].Start) {
 		s = s.splitAt(shard.Start)
 	}
-	s.positions, s.logTime, s.search = changes.advancePositions(s.positions), max(s.logTime, ids.Timestamp(changes.LogTimeMicros)), sourceSearch{}
+	s.positions, s.progress, s.search = changes.advancePositions(s.positions), maxProgress(s.progress, changes.getProgress()), sourceSearch{}
 
 	next := feedKey{changes.Shard.ShardID(), peerpb.WatchQuery_KIND_FOLLOW}
 	// A feed that waits for a later entry would leave s without the changes in between.

@@ -2,14 +2,12 @@ package watch
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -53,10 +51,10 @@ type Watcher struct {
 	err        error
 
 	// These describe the last response.
-	delivered      positions
-	deliveryTime   time.Duration
-	isEstablished  bool
-	completeBefore ids.Timestamp
+	delivered         positions
+	deliveryTime      time.Duration
+	isEstablished     bool
+	deliveredProgress progress
 }
 
 // subscription is the part of a watch that one feed serves. It never divides a partition.
@@ -64,10 +62,10 @@ type subscription struct {
 	watcher *Watcher
 	// feed is nil once the subscription has ended.
 	feed *feed
-	// cohort, if set, is in feed.current, which may have advanced beyond positions and logTime.
+	// cohort, if set, is in feed.current, which may have advanced beyond positions and progress.
 	cohort    *cohort
 	positions positions
-	logTime   ids.Timestamp
+	progress  progress
 	search    sourceSearch
 }
 
@@ -159,7 +157,7 @@ func (s *subscription) joinFirstFeed() {
 // splitAt leaves s the keys before boundary, and returns a subscription to the others, without a feed.
 func (s *subscription) splitAt(boundary []byte) *subscription {
 	w := s.watcher
-	rest := &subscription{watcher: w, positions: s.positions.intersect(keys.Range{Start: boundary}), logTime: s.logTime}
+	rest := &subscription{watcher: w, positions: s.positions.intersect(keys.Range{Start: boundary}), progress: s.progress}
 	s.positions = s.positions.intersect(keys.Range{End: boundary})
 	w.subscriptions = slices.Insert(w.subscriptions, slices.Index(w.subscriptions, s)+1, rest)
 	return rest
@@ -177,7 +175,7 @@ func (w *Watcher) joinSubscriptions() {
 			last = s
 			return false
 		}
-		last.positions, last.logTime, s.feed = append(last.positions, s.positions...).coalesce(), min(last.logTime, s.logTime), nil
+		last.positions, last.progress, s.feed = append(last.positions, s.positions...).coalesce(), minProgress(last.progress, s.progress), nil
 		return true
 	})
 }
@@ -251,27 +249,25 @@ func (w *Watcher) respond(now time.Duration) {
 		w.stream.addUpdate(Update{WatchID: w.id, Err: w.err})
 		return
 	}
-	logTime := w.findOldestLogTime()
-	if len(w.pending) == 0 && logTime <= w.completeBefore {
+	reached := maxProgress(w.deliveredProgress, w.findLeastProgress())
+	if len(w.pending) == 0 && reached == w.deliveredProgress {
 		return
 	}
-	w.delivered, w.completeBefore = w.listPositions(w.delivered), max(w.completeBefore, logTime)
-	response := w.hub.encodeResponse(w.pending, w.codec, w.delivered, w.completeBefore)
+	w.delivered, w.deliveredProgress = w.listPositions(w.delivered), reached
+	response := w.hub.encodeResponse(w.pending, w.codec, w.delivered, reached.completeBefore)
 	w.pending, w.deliveryTime, w.isEstablished = nil, now, w.delivered.isStarted()
 	w.account.Set(0)
 	w.hub.responseCount++
 	w.stream.addUpdate(Update{WatchID: w.id, Response: response, Cost: w.window.addCost(getResponseCost(response), w.stream.windowCost)})
 }
 
-// findOldestLogTime returns zero unless every subscription has had a reply.
-func (w *Watcher) findOldestLogTime() ids.Timestamp {
-	if len(w.subscriptions) == 0 {
-		return 0
+// findLeastProgress returns zero unless every subscription has had a reply.
+func (w *Watcher) findLeastProgress() (least progress) {
+	for index, s := range w.subscriptions {
+		if s.copySharedPosition(); index == 0 {
+			least = s.progress
+		}
+		least = minProgress(least, s.progress)
 	}
-	oldest := ids.Timestamp(math.MaxInt64)
-	for _, s := range w.subscriptions {
-		s.copySharedPosition()
-		oldest = min(oldest, s.logTime)
-	}
-	return oldest
+	return least
 }

@@ -233,9 +233,11 @@ type WatchReply struct {
 	// An encoded splitkv.v1.WatchResponse that has only events.
 	Events []byte `protobuf:"bytes,9,opt,name=events,proto3" json:"events,omitempty"`
 	// The log index of each event.
-	EventIndexes  []uint64 `protobuf:"varint,10,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventIndexes []uint64 `protobuf:"varint,10,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
+	// The entries through through_index have every change of the shard that committed before this time. Zero if unknown.
+	CompleteBeforeMicros int64 `protobuf:"varint,320,opt,name=complete_before_micros,json=completeBeforeMicros,proto3" json:"complete_before_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WatchReply) Reset() {
@@ -338,6 +340,13 @@ func (x *WatchReply) GetEventIndexes() []uint64 {
 	return nil
 }
 
+func (x *WatchReply) GetCompleteBeforeMicros() int64 {
+	if x != nil {
+		return x.CompleteBeforeMicros
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_watch_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
@@ -357,7 +366,7 @@ const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"KIND_START\x10\x00\x12\x1b\n" +
 	"\x17KIND_START_WITH_RECORDS\x10\x01\x12\x11\n" +
 	"\rKIND_CATCH_UP\x10\x02\x12\x0f\n" +
-	"\vKIND_FOLLOW\x10\x03\"\xb0\x03\n" +
+	"\vKIND_FOLLOW\x10\x03\"\xe7\x03\n" +
 	"\n" +
 	"WatchReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12:\n" +
@@ -371,7 +380,8 @@ const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"is_current\x18\b \x01(\bR\tisCurrent\x12\x16\n" +
 	"\x06events\x18\t \x01(\fR\x06events\x12#\n" +
 	"\revent_indexes\x18\n" +
-	" \x03(\x04R\feventIndexes\"\\\n" +
+	" \x03(\x04R\feventIndexes\x125\n" +
+	"\x16complete_before_micros\x18\xc0\x02 \x01(\x03R\x14completeBeforeMicros\"\\\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNAVAILABLE\x10\x00\x12\x11\n" +
 	"\rSTATUS_SERVED\x10\x01\x12\x11\n" +

@@ -65,6 +65,7 @@ func (m *WatchReply) CloneVT() *WatchReply {
 	r.ThroughIndex = m.ThroughIndex
 	r.LogTimeMicros = m.LogTimeMicros
 	r.IsCurrent = m.IsCurrent
+	r.CompleteBeforeMicros = m.CompleteBeforeMicros
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -183,6 +184,9 @@ func (this *WatchReply) EqualVT(that *WatchReply) bool {
 			return false
 		}
 	}
+	if this.CompleteBeforeMicros != that.CompleteBeforeMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -292,6 +296,13 @@ func (m *WatchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompleteBeforeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteBeforeMicros))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.EventIndexes) > 0 {
 		var pksize2 int
@@ -470,6 +481,9 @@ func (m *WatchReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CompleteBeforeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteBeforeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1014,6 +1028,25 @@ func (m *WatchReply) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventIndexes", wireType)
 			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteBeforeMicros", wireType)
+			}
+			m.CompleteBeforeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteBeforeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1556,6 +1589,25 @@ func (m *WatchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventIndexes", wireType)
+			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteBeforeMicros", wireType)
+			}
+			m.CompleteBeforeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteBeforeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

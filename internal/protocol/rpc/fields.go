@@ -21,6 +21,7 @@ const (
 	RequestRemainingField   = 7
 	RequestRelayAdviceField = 8
 	RequestViaGatewayField  = 40
+	requestOrderField       = 320
 
 	txnConditionsField = 1
 	txnPhaseField      = 50

@@ -67,7 +67,7 @@ func SummarizeRequest(request []byte) (summary RequestSummary, err error) {
 		case kind == pb.KindLoad:
 			summary.IsWrite = true
 			return visitFields(operation.Content, summary.countLoadField)
-		case kind == pb.KindResolution:
+		case kind == pb.KindResolution || operation.Number == requestOrderField:
 			summary.countNestedElements(operation.Content)
 		case kind.HasElements():
 			summary.IsWrite = summary.IsWrite || kind.IsWrite

@@ -33,9 +33,10 @@ type Source struct {
 	Since, Through ids.Index
 	// ChildIndex, if set, is where the log of a merge's child begins. The keys have no change between Through and there.
 	ChildIndex ids.Index
-	// IsRunning means that later entries will follow in this log. Then LogTime is that of Through.
-	IsRunning bool
-	LogTime   ids.Timestamp
+	// IsRunning means that later entries will follow in this log. Then LogTime and CompleteBefore are those of Through.
+	IsRunning               bool
+	LogTime, CompleteBefore ids.Timestamp
+	Marks                   MarkHistory
 }
 
 // NewSource describes the log of a replica with the given state.
@@ -74,8 +75,9 @@ func (s Source) ReadChanges(query *peerpb.WatchQuery) *peerpb.WatchReply {
 	if err != nil {
 		return &peerpb.WatchReply{}
 	}
+	reply.CompleteBeforeMicros = int64(s.Marks.findCompleteBefore(ids.Index(reply.ThroughIndex)))
 	if reply.IsCurrent = s.IsRunning && reply.ThroughIndex == uint64(s.Through); reply.IsCurrent {
-		reply.LogTimeMicros = int64(s.LogTime)
+		reply.LogTimeMicros, reply.CompleteBeforeMicros = int64(s.LogTime), int64(s.CompleteBefore)
 	} else if reply.ThroughIndex == uint64(s.Through) {
 		reply.ThroughIndex = uint64(max(s.Through, s.ChildIndex))
 	}

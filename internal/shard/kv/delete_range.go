@@ -60,6 +60,9 @@ func (e *Evaluator) deleteOwnedPart(write *Write, response *pb.Response) {
 
 // deleteRange requires that the shard owns part, and that it has no lock.
 func (e *Evaluator) deleteRange(write *Write, part keys.Range) *pb.Failure {
+	if failure := e.checkRangeOrder(write, part); failure != nil {
+		return failure
+	}
 	if !e.logRangeExpiries(write, part) {
 		return staleExpiries
 	}

@@ -189,7 +189,9 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 			return nil
 		}
 	}
-	if !e.logReplacedExpiries(write) {
+	if failure := e.checkOrderBeforeEvaluation(write); failure != nil {
+		response.Failure = failure
+	} else if !e.logReplacedExpiries(write) {
 		response.Failure = staleExpiries
 	} else if err := e.evaluateOperation(write, response); err != nil {
 		return err

@@ -68,6 +68,9 @@ func FetchWatched(source RowSource, cached CachedVersions, watched keys.RangeSet
 	reader := watchedReader{source: source, cached: cached}
 	for ; writeCount < len(writes) && rowBytes < maxFetchBytes; writeCount++ {
 		write := &writes[writeCount]
+		if release := write.request.GetResolution(); release.GetCommitVersion() != 0 {
+			write.releasesWatched = slices.ContainsFunc(watched, keys.GetPartitionRange(release.Participant.GetKey()).Overlaps)
+		}
 		for key := range write.iterateWrittenKeys {
 			if !watched.Contains(key.key) {
 				continue
@@ -168,7 +171,8 @@ func (e *Evaluator) LogExpiries(due DueRecords) {
 		fetched := &due.records[index]
 		switch current := e.records.get(fetched.hashedKey, &fetched.record); {
 		case !current.isExpired(due.dueTime): // A later write has replaced the record.
-		case !current.isExpired(e.entry.LogTime) || e.isLocked(fetched.key) || e.entry.byteCount >= maxEntryBytes:
+		case !current.isExpired(e.entry.LogTime) || e.isLocked(fetched.key) || e.entry.byteCount >= maxEntryBytes,
+			e.hasIntentBefore(fetched.key, current.expiry):
 			e.onExpiringRecord(fetched.key, due.dueTime+1)
 		default:
 			e.logExpiry(fetched.hashedKey, current)

@@ -47,6 +47,8 @@ type Write struct {
 	watched []watchedRecord
 	// storedConflict is nil unless prepareConflict has set it.
 	storedConflict *pb.Record
+	// releasesWatched means that the write commits an intent in a watched partition.
+	releasesWatched bool
 	// copiesValue spares EstimateCopiedBytes the cache misses of a look at the mutations.
 	copiesValue bool
 	// hasOnlyAbsentOperands stands for the operands of a load with a mark, whose range has no row.

@@ -112,7 +112,7 @@ func TestExactlyTheValidPlainTransactionsAreFlat(t *testing.T) {
 			setRandomField(random, parts[random.IntN(len(parts))].ProtoReflect())
 		}
 		encoded := encodeRequest(request)
-		isPlain := request.Validate() == nil && txn.Phase == nil && len(txn.IdempotencyKey) == 0 && !request.ToFollower &&
+		isPlain := request.Validate() == nil && txn.Phase == nil && len(txn.IdempotencyKey) == 0 && !request.ToFollower && request.Order == nil &&
 			txn.WriteId.ClockId == 0 && len(encoded) <= maxFlatBytes
 		require.Equal(t, isPlain, checkFlatDecoding(t, decoder, encoded), "%.500v", request)
 		if isPlain {

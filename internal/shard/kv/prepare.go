@@ -21,6 +21,8 @@ type PreparedWrite struct {
 	request *pb.Request
 	// phase is nil unless the write is part of a coordinated transaction.
 	phase *pb.TxnPhase
+	// order is nil unless the write has waited for the intents of a watched partition.
+	order *pb.CommitOrder
 	// encodedTxn is nil unless the write is that of a FlatWrite.
 	encodedTxn []byte
 }
@@ -82,6 +84,7 @@ func (p *Preparer) PrepareWrite(request *pb.Request) *PreparedWrite {
 		p.conditions, p.mutations = make([]condition, p.conditionCount), make([]mutation, p.mutationCount)
 	}
 	w, txn := &cutFirst(&p.writes, 1)[0], request.Txn
+	w.order = request.Order
 	if id := request.WriteID(); id != nil {
 		w.id = newWriteID(id)
 	}

@@ -25,7 +25,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		e.evaluatePhase(write, response)
 	} else if failure := e.checkTxnLocks(write, nil); failure != nil {
 		setRejection(failure, response)
-	} else if e.stageMutations(write, e.getNextVersion(), response); response.Outcome == pb.Outcome_OUTCOME_APPLIED {
+	} else if e.stageMutations(write, e.getNextVersion(), response); response.Outcome == pb.Outcome_OUTCOME_APPLIED && !e.refuseUnorderedMutations(write, response) {
 		for index := range e.staged {
 			e.putRecord(write.mutations[index].hashedKey, e.staged[index])
 		}

@@ -54,7 +54,7 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 	case response.Outcome != pb.Outcome_OUTCOME_APPLIED:
 	case phase.Kind == pb.TxnPhase_KIND_PREPARE:
 		e.lockStaged(write, reservations, response)
-	case phase.Kind == pb.TxnPhase_KIND_COMMIT:
+	case phase.Kind == pb.TxnPhase_KIND_COMMIT && !e.refuseUnorderedMutations(write, response):
 		e.commitStaged(write, reservations, response)
 	}
 }

@@ -22,6 +22,8 @@ func (e *Evaluator) evaluateResolution(write *Write, response *pb.Response) {
 			e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: attempt}})
 		}
 		response.Version = decision.GetCommitVersion()
+	case pb.TxnResolution_KIND_QUERY:
+		response.Version = e.txns.FindDecision(attempt.ID()).GetCommitVersion()
 	case pb.TxnResolution_KIND_RELEASE:
 		e.releaseIntent(write, response)
 	default:
@@ -47,6 +49,10 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 		counterKeys := release.Participant.CounterKeys[:len(write.operands)]
 		if !slices.EqualFunc(counterKeys, txntable.DescribeHolder(intent).Participant.CounterKeys, bytes.Equal) {
 			setRejection(staleOperands, response)
+			return
+		}
+		if failure := e.checkReleaseOrder(write, intent); failure != nil {
+			setRejection(failure, response)
 			return
 		}
 		operands := write.operands

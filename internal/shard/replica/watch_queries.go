@@ -29,6 +29,10 @@ type watchQueries struct {
 	nextRenewal time.Duration
 	isTimerSet  bool
 	flow        admission.Flow
+	marks       changefeed.MarkHistory
+	// The intents that preceded lease have at most leaseVersion.
+	lease        *statepb.WatchLease
+	leaseVersion ids.Version
 }
 
 type watchQuery struct {
@@ -130,6 +134,11 @@ func (w *watchQueries) serveChanges(q *watchQuery) bool {
 	if after > source.Through || after == source.Through && source.IsRunning && q.Kind == peerpb.WatchQuery_KIND_FOLLOW {
 		return false
 	}
+	if source.IsRunning {
+		source.CompleteBefore = changefeed.GetCompleteBefore(&r.applied.Applied)
+		w.marks.AddMark(source.Through, source.CompleteBefore)
+	}
+	source.Marks = w.marks
 	if read := func() { q.done(source.ReadChanges(q.WatchQuery)) }; q.Kind == peerpb.WatchQuery_KIND_FOLLOW {
 		r.shared.Runtime.Go(read)
 	} else {
@@ -142,9 +151,25 @@ func (w *watchQueries) submitCostlyRead(read func()) {
 	w.replica.shared.ReadSchedulers[costlyReads].Submit(&w.flow, func() (isDone bool) { read(); return true })
 }
 
+// hasUnorderedIntent reports whether part may have an intent from before the lease. Later writes
+// may have passed that, so the records would show a state that the partition never had.
+func (w *watchQueries) hasUnorderedIntent(part keys.Range) bool {
+	applied := &w.replica.applied
+	if w.lease != applied.WatchLease {
+		w.lease, w.leaseVersion = applied.WatchLease, applied.LastVersion
+	}
+	for intent := range applied.Txns.IteratePendingWrites(part) {
+		if ids.Version(intent.Version) <= w.leaseVersion {
+			return true
+		}
+	}
+	return false
+}
+
 // serveStart reports whether it has taken q.
 func (w *watchQueries) serveStart(q *watchQuery) bool {
-	if _, isLeased := findLeasedRange(&w.replica.applied.Applied, q.WatchQuery); !isLeased || !q.isConfirmed {
+	if part, isLeased := findLeasedRange(&w.replica.applied.Applied, q.WatchQuery); !isLeased || !q.isConfirmed ||
+		q.Kind == peerpb.WatchQuery_KIND_START_WITH_RECORDS && w.hasUnorderedIntent(part) {
 		return false
 	}
 	// The apply queue has the state that matches a snapshot.
@@ -152,6 +177,7 @@ func (w *watchQueries) serveStart(q *watchQuery) bool {
 	a.queue.Post(func() {
 		_, isLeased := findLeasedRange(&a.Applied, q.WatchQuery)
 		reply := changefeed.NewReply(a.Shard, q.WatchQuery, a.Entry.Index)
+		reply.CompleteBeforeMicros = int64(changefeed.GetCompleteBefore(&a.Applied))
 		if reply.LogTimeMicros, reply.IsCurrent = int64(a.LogTime), true; !isLeased || a.IsFrozen() {
 			q.done(&peerpb.WatchReply{})
 		} else if q.Kind == peerpb.WatchQuery_KIND_START {

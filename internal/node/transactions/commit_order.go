@@ -1,0 +1,174 @@
+package transactions
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+// orderQueue has the writes to one watched partition that must follow its committed intents; see kv/commit_order.go.
+// It serves them in rounds. A round asks the homes about the intents, and then sends the releases and the writes
+// in one batch, so a hot partition takes one commit for all of them. No query waits for a lock, so no cycle can form.
+// The evaluator enforces the order, and a write that a round has failed to clear joins the next.
+type orderQueue struct {
+	partition keys.Range
+	// queued waits for the next round.
+	queued []*suspension
+}
+
+type orderRound struct {
+	waiter *LockWaiter
+	queue  *orderQueue
+	// steps is sorted only when it is sent.
+	steps        []orderedStep
+	queries      []*decisionQuery
+	undecidedIDs []uint64
+	// unansweredCount counts queries, and releaseCount the releases in flight.
+	unansweredCount, releaseCount int
+	cancelTimer                   func()
+}
+
+// orderedStep is a waiting call, or else a release that the round adds. It follows the intents through throughVersion.
+type orderedStep struct {
+	throughVersion uint64
+	waiting        *suspension
+	release        *pb.TxnResolution
+}
+
+type decisionQuery struct {
+	intent                 *statepb.TxnIntent
+	isInFlight, isAnswered bool
+}
+
+func (w *LockWaiter) awaitOrder(c *waitingCall, failure *pb.Failure) {
+	c.order = &pb.CommitOrder{ThroughVersion: failure.Order.ThroughVersion, ShardEnd: failure.Order.ShardEnd, UndecidedIds: c.order.GetUndecidedIds()}
+	partition := keys.GetPartitionRange(failure.LockHolders[0].Participant.Key)
+	queue := w.orderQueues[string(partition.Start)]
+	if queue == nil {
+		queue = &orderQueue{partition: partition}
+		w.orderQueues[string(partition.Start)] = queue
+		w.sender.queue.Post(func() { w.startRound(queue) }) // after the other failures of the same entry
+	}
+	queue.queued = append(queue.queued, c.suspend(1))
+}
+
+func (w *LockWaiter) startRound(queue *orderQueue) {
+	r, throughVersion := &orderRound{waiter: w, queue: queue, cancelTimer: func() {}}, uint64(0)
+	isCovered := map[pb.TxnAttemptID]bool{}
+	for _, waiting := range queue.queued {
+		if c := waiting.call; c != nil {
+			r.steps, throughVersion = append(r.steps, orderedStep{throughVersion: c.order.ThroughVersion, waiting: waiting}), max(throughVersion, c.order.ThroughVersion)
+			isCovered[c.Request.Resolution.GetAttempt().ID()] = true
+		}
+	}
+	if queue.queued = nil; len(r.steps) == 0 {
+		delete(w.orderQueues, string(queue.partition.Start))
+		return
+	}
+	for intent := range r.findTable().IteratePendingWrites(queue.partition) {
+		if id := intent.Attempt.ID(); intent.Version <= throughVersion && !isCovered[id] {
+			r.queries, isCovered[id] = append(r.queries, &decisionQuery{intent: intent}), true
+		}
+	}
+	if r.unansweredCount = len(r.queries); r.unansweredCount == 0 {
+		r.sendSteps()
+	} else {
+		r.reviewQueries()
+	}
+}
+
+// findTable returns nil unless the node leads the partition.
+func (r *orderRound) findTable() *txntable.Table {
+	return r.waiter.sender.FindTable(r.queue.partition.Start).GetTable()
+}
+
+// reviewQueries sends those that are not in flight, and gives up those that have become needless.
+func (r *orderRound) reviewQueries() {
+	if r.unansweredCount == 0 {
+		return
+	}
+	r.cancelTimer = r.waiter.sender.postAfter(resubscribeInterval, r.reviewQueries)
+	table := r.findTable()
+	hasCalls := slices.ContainsFunc(r.steps, func(step orderedStep) bool { return step.waiting != nil && step.waiting.call != nil })
+	for _, query := range r.queries {
+		if intent := query.intent; !hasCalls || table.FindIntent(intent.Locks[0].Key, intent.Attempt.ID()) == nil {
+			r.finishQuery(query)
+		} else if !query.isInFlight && !query.isAnswered {
+			query.isInFlight = true
+			request := &pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_QUERY, Attempt: intent.Attempt}}
+			r.waiter.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) { r.receiveDecision(query, response) }})
+		}
+	}
+}
+
+func (r *orderRound) receiveDecision(query *decisionQuery, response *pb.Response) {
+	if query.isInFlight = false; query.isAnswered || !isApplied(response) {
+		return
+	}
+	if intent := query.intent; response.Version == 0 {
+		r.undecidedIDs = append(r.undecidedIDs, intent.Attempt.IdLow)
+	} else {
+		r.steps = append(r.steps, orderedStep{throughVersion: intent.Version - 1, release: &pb.TxnResolution{
+			Kind: pb.TxnResolution_KIND_RELEASE, Attempt: intent.Attempt, Participant: txntable.DescribeHolder(intent).Participant, CommitVersion: response.Version,
+		}})
+	}
+	r.finishQuery(query)
+}
+
+func (r *orderRound) finishQuery(query *decisionQuery) {
+	if query.isAnswered {
+		return
+	}
+	query.isAnswered = true
+	if r.unansweredCount--; r.unansweredCount == 0 {
+		r.sendSteps()
+	}
+}
+
+// sendSteps ends the round once its releases have been answered, so that the next does not ask about them.
+func (r *orderRound) sendSteps() {
+	w := r.waiter
+	r.cancelTimer()
+	slices.Sort(r.undecidedIDs)
+	slices.SortStableFunc(r.steps, func(a, b orderedStep) int { return cmp.Compare(a.throughVersion, b.throughVersion) })
+	r.releaseCount = 1
+	for _, step := range r.steps {
+		if step.waiting == nil {
+			r.sendRelease(&pb.Request{Resolution: step.release, Order: &pb.CommitOrder{UndecidedIds: r.undecidedIDs}}, ignoreResponse)
+		} else if c := step.waiting.call; c != nil {
+			c.endSuspension()
+			if c.order.UndecidedIds = mergeIDs(c.order.UndecidedIds, r.undecidedIDs); c.Request.Resolution == nil {
+				w.executeCall(c)
+			} else {
+				r.sendRelease(w.copyRequest(c), func(response *pb.Response) { w.receiveResponse(c, response) })
+			}
+		}
+	}
+	r.countRelease()
+}
+
+func (r *orderRound) sendRelease(request *pb.Request, receive func(*pb.Response)) {
+	r.releaseCount++
+	r.waiter.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) {
+		receive(response)
+		r.countRelease()
+	}})
+}
+
+func (r *orderRound) countRelease() {
+	if r.releaseCount--; r.releaseCount == 0 {
+		r.waiter.startRound(r.queue)
+	}
+}
+
+// mergeIDs takes and returns ascending lists, and changes neither.
+func mergeIDs(earlier, added []uint64) []uint64 {
+	if len(earlier) == 0 {
+		return added
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier, added))))
+}

@@ -1,0 +1,98 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
+)
+
+// A watch reports changes in log order, and a participant logs a transaction's writes only at its release, after the commit.
+// So no change to a watched partition may pass an intent that can have committed before that change was sent.
+// Such a write fails as if it had met a lock. Its node asks the intents' homes, releases those
+// that have committed, and executes it again with a pb.CommitOrder that names the undecided ones.
+
+// checkOrder returns nil if no intent in partitions must precede write. Those after throughVersion need not.
+func (e *Evaluator) checkOrder(write *Write, partitions keys.Range, throughVersion uint64) *pb.Failure {
+	for intent := range e.txns.IteratePendingWrites(partitions) {
+		if intent.Version > throughVersion {
+			continue
+		}
+		if _, isUndecided := slices.BinarySearch(write.order.GetUndecidedIds(), intent.Attempt.IdLow); !isUndecided {
+			return &pb.Failure{
+				LockHolders: []*pb.LockHolder{txntable.DescribeHolder(intent)},
+				Order:       &pb.CommitOrder{ThroughVersion: throughVersion, ShardEnd: e.keyRange.End},
+			}
+		}
+	}
+	return nil
+}
+
+// checkArrivalOrder ignores the intents since the write's first failure, so that a busy partition cannot starve it.
+func (e *Evaluator) checkArrivalOrder(write *Write, partitions keys.Range) *pb.Failure {
+	// After a merge, a load or a range delete may also cover keys whose versions another shard has assigned.
+	if write.order != nil && bytes.Equal(write.order.ShardEnd, e.keyRange.End) {
+		return e.checkOrder(write, partitions, write.order.ThroughVersion)
+	}
+	return e.checkOrder(write, partitions, uint64(e.entry.LastVersion))
+}
+
+// checkOrderBeforeEvaluation covers loads, and the expiries that write would log. It also covers
+// a prepare behind an overdue intent, because the locks of its commit might stay as long as that.
+func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
+	if len(write.watched) == 0 || !e.txns.HasLocks() {
+		return nil
+	}
+	isLoad, isPrepare := write.request.GetLoad() != nil, write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE
+	for index := range write.watched {
+		fetched := &write.watched[index]
+		if isLoad || e.records.get(fetched.hashedKey, &fetched.record).isExpired(e.entry.LogTime) ||
+			isPrepare && index == 0 && e.hasIntentBefore(fetched.key, e.entry.LogTime.Add(-txntable.OverdueAge)) {
+			if failure := e.checkArrivalOrder(write, keys.GetPartitionRange(fetched.key)); failure != nil {
+				return failure
+			}
+		}
+	}
+	return nil
+}
+
+// refuseUnorderedMutations follows the staging of write, so that a conflict does not wait.
+func (e *Evaluator) refuseUnorderedMutations(write *Write, response *pb.Response) bool {
+	if len(write.watched) == 0 || !e.txns.HasLocks() ||
+		!slices.ContainsFunc(write.mutations, func(m mutation) bool { return m.kind != pb.Mutation_KIND_GET }) {
+		return false
+	}
+	failure := e.checkArrivalOrder(write, keys.GetPartitionRange(write.watched[0].key))
+	if failure != nil {
+		setRejection(failure, response)
+	}
+	return failure != nil
+}
+
+// checkReleaseOrder spares a prepare any wait: what committed before its transaction was sent has an earlier intent.
+func (e *Evaluator) checkReleaseOrder(write *Write, released *statepb.TxnIntent) *pb.Failure {
+	if !write.releasesWatched {
+		return nil
+	}
+	return e.checkOrder(write, keys.GetPartitionRange(released.Locks[0].Key), released.Version-1)
+}
+
+// checkRangeOrder covers the partitions that deleted, which has no lock, divides.
+func (e *Evaluator) checkRangeOrder(write *Write, deleted keys.Range) *pb.Failure {
+	if write.RangeExpiries == nil {
+		return nil
+	}
+	if deleted.Start = keys.Partition(deleted.Start); !keys.IsPartitionBoundary(deleted.End) {
+		deleted.End = keys.GetPartitionRange(deleted.End).End
+	}
+	return e.checkArrivalOrder(write, deleted)
+}
+
+// hasIntentBefore reports whether the partition of key lacks a write that may have committed before logTime.
+func (e *Evaluator) hasIntentBefore(key []byte, logTime ids.Timestamp) bool {
+	return e.txns.HasLocks() && e.txns.GetResolvedTime(keys.GetPartitionRange(key), logTime) < logTime
+}

@@ -1,0 +1,27 @@
+package txntable
+
+import (
+	"iter"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// IteratePendingWrites yields, for each key of keyRange that an intent would write, that intent.
+func (t *Table) IteratePendingWrites(keyRange keys.Range) iter.Seq[*statepb.TxnIntent] {
+	return func(yield func(*statepb.TxnIntent) bool) {
+		t.VisitLocks(keyRange.Start, func(lock HeldLock) bool {
+			return keyRange.Contains(lock.Key) && (lock.Mode == statepb.TxnLock_MODE_SHARED || yield(lock.Intent))
+		})
+	}
+}
+
+// GetResolvedTime takes the log time of the table's entry. The log up to there has
+// every write to keyRange that committed before the result, since a commit follows its prepares.
+func (t *Table) GetResolvedTime(keyRange keys.Range, logTime ids.Timestamp) ids.Timestamp {
+	for intent := range t.IteratePendingWrites(keyRange) {
+		logTime = min(logTime, ids.Timestamp(intent.LogTimeMicros))
+	}
+	return logTime
+}
