@@ -79,7 +79,7 @@ type Engine struct {
 
 	smallFlushes, largeFlushes flushLimiter
 	cuts                       cutLimiter
-	scanYielder                *env.Yielder
+	scanYielder, flushYielder  *env.Yielder
 
 	flushedBytes atomic.Uint64
 	areCoresBusy atomic.Bool
@@ -122,7 +122,7 @@ func NewEngine(options Options) *Engine {
 			return getLargeFlushLimit(coreCount, memory.IsShort(), options.IsDiskContended != nil && options.IsDiskContended())
 		}},
 		cuts:        cutLimiter{runtime: options.Runtime},
-		scanYielder: options.Runtime.NewYielder(),
+		scanYielder: options.Runtime.NewYielder(), flushYielder: options.Runtime.NewYielder(),
 	}
 }
 

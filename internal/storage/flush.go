@@ -23,6 +23,9 @@ const (
 	maxFlushRetryShift = 6
 	// A sync takes several round trips to a busy disk, so a flush syncs syncGroupCount files at once.
 	syncGroupCount = 4
+	// On busy cores, a flush's sort and its refresh of the cache yield after flushTimeSlice. The replicas of a shard
+	// flush together, and Go would preempt each only after 10 to 20 ms, at every step of a commit.
+	flushTimeSlice = 2 * time.Millisecond
 )
 
 // Flush describes the synced files that take a store from the state at index
@@ -172,6 +175,9 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 		}
 		boundingSpans = slices.Concat(boundingSpans, baseSpans)
 	}
+	for _, view := range attempt.tables.Views {
+		view.SortInSteps(s.yieldFlush)
+	}
 	tables, err := s.flusher.writer.WriteTables(rowtable.Flush{
 		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: boundingSpans, ExtraBounds: bounds,
 		CreateFile: func(index int) (string, rowtable.File, error) {
@@ -197,6 +203,8 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 	})
 	return tables, cmp.Or(err, syncFiles())
 }
+
+func (s *Store) yieldFlush() { s.engine.flushYielder.YieldAfter(flushTimeSlice) }
 
 // runFlushStep reports whether step ran and succeeded. Otherwise it arranges the next attempt.
 func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
@@ -279,7 +287,10 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 		}
 		return generation
 	}
-	prefetch := func(keys [][]byte) { s.engine.rowCache.Prefetch(namespace, keys) }
+	prefetch := func(keys [][]byte) {
+		s.yieldFlush()
+		s.engine.rowCache.Prefetch(namespace, keys)
+	}
 	for _, view := range slices.Backward(tables.Views) {
 		for key, value := range view.AllRows(prefetch) {
 			s.engine.rowCache.Refresh(namespace, generation, key, value)

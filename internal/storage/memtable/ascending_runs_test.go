@@ -51,6 +51,6 @@ func TestOnlyLongRunsAreMerged(t *testing.T) {
 func BenchmarkSortLoadedKeys(b *testing.B) {
 	table, keys := putStreams(3, 5000, 500_000, formatDisjointKey)
 	for b.Loop() {
-		table.sortKeys(slices.Clone(keys))
+		table.sortKeys(slices.Clone(keys), func() {})
 	}
 }

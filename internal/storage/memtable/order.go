@@ -21,7 +21,8 @@ const (
 // order is built only on demand, so a table that nothing scans is sorted once,
 // by its flush.
 type order struct {
-	mu          sync.Mutex // held by Sort
+	mu          sync.Mutex   // held by Sort
+	waiterCount atomic.Int32 // of mu
 	sorted      atomic.Pointer[sortedKeys]
 	isScheduled atomic.Bool
 }
@@ -48,22 +49,37 @@ func (v View) ScheduleSort(schedule func(task func())) {
 }
 
 // Sort orders the keys that no earlier call has ordered.
-func (v View) Sort() {
+func (v View) Sort() { v.SortInSteps(func() {}) }
+
+// SortInSteps is Sort, and calls yield between short steps, for as long as no other call waits for the order.
+func (v View) SortInSteps(yield func()) {
+	if v.keyCount == 0 {
+		return
+	}
 	o := &v.table.order
+	o.waiterCount.Add(1)
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.waiterCount.Add(-1)
+	yieldUnlessAwaited := func() {
+		if o.waiterCount.Load() == 0 {
+			yield()
+		}
+	}
 	sorted := o.sorted.Load()
 	if sorted.keyCount >= v.keyCount {
 		return
 	}
 	runs, run := sorted.runs, make([]position, 0, v.keyCount-sorted.keyCount)
 	for p := range v.walkKeys(sorted.last) {
-		run = append(run, p)
+		if run = append(run, p); len(run)%yieldItemCount == 0 {
+			yieldUnlessAwaited()
+		}
 	}
 	for len(runs) > 0 && len(runs[len(runs)-1]) < min(runGrowthFactor*len(run), finalRunLength) {
 		runs, run = runs[:len(runs)-1], append(run, runs[len(runs)-1]...)
 	}
-	v.table.sortKeys(run)
+	v.table.sortKeys(run, yieldUnlessAwaited)
 	o.sorted.Store(&sortedKeys{append(slices.Clip(runs), run), v.keyCount, v.lastKey})
 }
 
@@ -87,7 +103,7 @@ func (v View) visitRuns(start, end []byte, visit func(run []position)) {
 			unsorted = append(unsorted, p)
 		}
 	}
-	t.sortKeys(unsorted)
+	t.sortKeys(unsorted, func() {})
 	visit(unsorted)
 }
 

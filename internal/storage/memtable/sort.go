@@ -3,6 +3,7 @@ package memtable
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
@@ -13,6 +14,8 @@ const (
 	maxInsertionSortCount = 32
 	// prefetchDistance is the number of keys that are loading while one is read.
 	prefetchDistance = 16
+	// A sort yields after each yieldItemCount items of a pass.
+	yieldItemCount = 4096
 )
 
 // sortItem holds digitBytes of a key, padded with zeros, and then the number of
@@ -22,30 +25,47 @@ type sortItem struct {
 	key   position
 }
 
-// sortKeys orders distinct keys in place, with a most-significant-digit radix sort.
-func (t *Table) sortKeys(keys []position) {
+// sorter is the state of one sortKeys.
+type sorter struct {
+	*Table
+	yield     func()
+	itemCount int
+}
+
+func (s *sorter) countItems(count int) {
+	if s.itemCount += count; s.itemCount >= yieldItemCount {
+		s.itemCount = 0
+		s.yield()
+	}
+}
+
+// sortKeys orders distinct keys in place, with a most-significant-digit radix sort. It calls yield between its steps.
+func (t *Table) sortKeys(keys []position, yield func()) {
 	if t.mergeAscendingRuns(keys) {
 		return
 	}
 	items := make([]sortItem, 2*len(keys))
 	items, scratch := items[:len(keys)], items[len(keys):]
+	s := sorter{Table: t, yield: yield}
 	for index, p := range keys {
 		items[index].key = p
+		s.countItems(1)
 	}
-	t.loadDigits(items, 0)
-	t.sortItems(items, scratch, 0)
+	s.loadDigits(items, 0)
+	s.sortItems(items, scratch, 0)
 	for index, item := range items {
 		keys[index] = item.key
 	}
 }
 
-func (t *Table) loadDigits(items []sortItem, offset int) {
+func (s *sorter) loadDigits(items []sortItem, offset int) {
 	for index := -prefetchDistance; index < len(items); index++ {
 		if ahead := index + prefetchDistance; ahead < len(items) {
-			t.prefetchKey(items[ahead].key)
+			s.prefetchKey(items[ahead].key)
 		}
 		if index >= 0 {
-			items[index].digit = readDigit(t.loadKey(items[index].key)[offset:])
+			items[index].digit = readDigit(s.loadKey(items[index].key)[offset:])
+			s.countItems(1)
 		}
 	}
 }
@@ -60,28 +80,28 @@ func readDigit(suffix []byte) uint64 {
 }
 
 // sortItems sorts keys that are equal before offset, and whose digits start there.
-func (t *Table) sortItems(items, scratch []sortItem, offset int) {
+func (s *sorter) sortItems(items, scratch []sortItem, offset int) {
 	if len(items) < 2 {
 		return
 	}
 	differingBits := findDifferingBits(items)
 	for ; differingBits == 0; differingBits = findDifferingBits(items) {
 		offset += digitBytes
-		t.loadDigits(items, offset)
+		s.loadDigits(items, offset)
 	}
 	shift := 0
 	if len(items) <= maxInsertionSortCount {
 		sortByInsertion(items)
 	} else {
 		shift = max(bits.Len64(differingBits)-8, 0)
-		sortByByte(items, scratch, shift)
+		s.sortByByte(items, scratch, shift)
 	}
-	for len(items) > 0 {
+	for s.countItems(len(items)); len(items) > 0; {
 		tieCount := 1
 		for tieCount < len(items) && (items[0].digit^items[tieCount].digit)>>shift == 0 {
 			tieCount++
 		}
-		t.sortItems(items[:tieCount], scratch, offset)
+		s.sortItems(items[:tieCount], scratch, offset)
 		items = items[tieCount:]
 	}
 }
@@ -103,7 +123,7 @@ func sortByInsertion(items []sortItem) {
 }
 
 // sortByByte is a counting sort by the 8 bits of each digit from shift up.
-func sortByByte(items, scratch []sortItem, shift int) {
+func (s *sorter) sortByByte(items, scratch []sortItem, shift int) {
 	var starts [256]uint32
 	for _, item := range items {
 		starts[byte(item.digit>>shift)]++
@@ -112,10 +132,13 @@ func sortByByte(items, scratch []sortItem, shift int) {
 	for value, count := range &starts {
 		starts[value], total = total, total+count
 	}
-	for _, item := range items {
-		start := &starts[byte(item.digit>>shift)]
-		scratch[*start] = item
-		*start++
+	for part := range slices.Chunk(items, yieldItemCount) { // The first pass also faults in the pages of scratch.
+		for _, item := range part {
+			start := &starts[byte(item.digit>>shift)]
+			scratch[*start] = item
+			*start++
+		}
+		s.countItems(len(part))
 	}
 	copy(items, scratch)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -122,4 +123,28 @@ func TestReadersRaceTheWriter(t *testing.T) {
 		published.Store(&round{table.Commit(), number})
 	}
 	readers.Wait()
+}
+
+func TestSortInStepsYieldsUntilAnotherCallWaits(t *testing.T) {
+	const keyCount = 16 * yieldItemCount
+	table := New(0)
+	for _, index := range rand.Perm(keyCount) {
+		table.Put(fmt.Append(nil, index), nil)
+	}
+	view, yieldCount := table.Commit(), 0
+	var waiter sync.WaitGroup
+	view.SortInSteps(func() {
+		// By then the keys have been listed, copied and loaded, and the first pass has begun.
+		if yieldCount++; yieldCount == 50 {
+			waiter.Go(view.Sort)
+			for table.order.waiterCount.Load() == 0 {
+				runtime.Gosched()
+			}
+		}
+	})
+	waiter.Wait()
+	require.Equal(t, 50, yieldCount)
+	run := table.order.sorted.Load().runs[0]
+	require.Len(t, run, keyCount)
+	require.True(t, slices.IsSortedFunc(run, func(a, b position) int { return bytes.Compare(table.loadKey(a), table.loadKey(b)) }))
 }
