@@ -32,7 +32,7 @@ const (
 	batchingDelay = 10 * time.Millisecond
 	// The target latency is at most a request's timeout divided by timeoutDivisor. A saturated
 	// core commits faster with less in flight, and a write that commits too late ends as unknown.
-	timeoutDivisor = 3
+	timeoutDivisor = 4
 	// A write takes up to serviceRoundCount round trips to the followers without any backlog:
 	// one for the time and one for its entry, and the wait for the previous one of each.
 	serviceRoundCount = 4

@@ -77,7 +77,7 @@ func TestSenderWithLongerWaitGetsLargerShare(t *testing.T) {
 func TestShortTimeoutLowersCredit(t *testing.T) {
 	sample := Sample{InFlightCost: 6000, ServedShare: 1, Residence: 120 * time.Millisecond, RoundDuration: 30 * time.Millisecond}
 	require.Greater(t, new(Budget).GrantCredit(sample, 0), 6000)
-	sample.Timeout = 180 * time.Millisecond
+	sample.Timeout = 240 * time.Millisecond
 	require.Equal(t, 3000+reserveCost, new(Budget).GrantCredit(sample, 0))
 }
 
