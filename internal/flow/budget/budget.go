@@ -73,6 +73,8 @@ type Budget struct {
 	// PaceAllocation counts a copy of byteCount bytes for a request. A pool releases bytes before the
 	// collector frees them, so it blocks while garbage exceeds the heap's limit. By default it does nothing.
 	PaceAllocation func(byteCount int)
+	// AllocateBuffer makes such an allocation itself, and blocks likewise.
+	AllocateBuffer func(byteCount int) []byte
 
 	// currentOpenFileCount is zero until SetOpenFileLimit.
 	currentOpenFileCount atomic.Uint64
@@ -101,6 +103,7 @@ func New(limits Limits) *Budget {
 		WatchEvents:       NewPool(getShare(3, 1<<30)),
 		ExpiryIndexes:     NewPool(getShare(2, 1<<30)),
 		PaceAllocation:    func(int) {},
+		AllocateBuffer:    func(byteCount int) []byte { return make([]byte, byteCount) },
 	}
 }
 

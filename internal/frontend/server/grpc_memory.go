@@ -59,8 +59,7 @@ func (c *authenticatedConn) chargeUntilSent(ctx context.Context, message rpc.Mes
 		return message
 	}
 	c.unsent.Add(size)
-	c.set.budget.PaceAllocation(size)
-	return &rpc.TrackedMessage{Message: message, Context: ctx, OnReleased: func() {
+	return &rpc.TrackedMessage{Message: message, Buffer: c.set.budget.AllocateBuffer(size), Context: ctx, OnReleased: func() {
 		c.unsent.Add(-size)
 		c.unsent.recordProgress()
 	}}

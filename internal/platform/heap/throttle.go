@@ -10,8 +10,9 @@ const (
 	minThrottledBytes = 32 << 10
 	// checkIntervalBytes makes the reading of the runtime's metrics cheap against the allocations.
 	checkIntervalBytes = 2 << 20
-	// 1/marginDivisor of the limit is left for the copies in progress, and for the encoding of finished ones.
-	marginDivisor = 8
+	// 1/marginDivisor of the limit is left for the copies in progress, but at least minMarginBytes: a burst
+	// of 4,000 calls also grows 50 MiB of stacks, which nothing paces.
+	marginDivisor, minMarginBytes = 8, 80 << 20
 	// The heap grows by 1/minGrowthDivisor of the limit between forced collections, even if live objects fill the limit.
 	minGrowthDivisor = 16
 )
@@ -37,6 +38,21 @@ func (t *Throttle) PaceAllocation(byteCount int) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.countAllocationLocked(byteCount)
+}
+
+// AllocateBuffer is PaceAllocation and that allocation in one step, for callers whose number has no bound. Any
+// number of them could otherwise pass the check, wait for a core or for the collector, and then allocate together.
+func (t *Throttle) AllocateBuffer(byteCount int) []byte {
+	if byteCount >= minThrottledBytes {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.countAllocationLocked(byteCount)
+	}
+	return make([]byte, byteCount)
+}
+
+func (t *Throttle) countAllocationLocked(byteCount int) {
 	if t.uncheckedBytes += byteCount; t.uncheckedBytes < checkIntervalBytes {
 		return
 	}
@@ -48,8 +64,9 @@ func (t *Throttle) PaceAllocation(byteCount int) {
 
 func (t *Throttle) isCollectionDue(current usage) bool {
 	usedBytes, limitBytes := current.getUsedBytes(), current.limitBytes
+	marginBytes := min(max(limitBytes/marginDivisor, minMarginBytes), limitBytes/4)
 	t.baselineBytes = min(t.baselineBytes, usedBytes)
-	return usedBytes > max(limitBytes-limitBytes/marginDivisor, t.baselineBytes+limitBytes/minGrowthDivisor)
+	return usedBytes > max(limitBytes-marginBytes, t.baselineBytes+limitBytes/minGrowthDivisor)
 }
 
 // getUsedBytes returns the memory that the runtime cannot release without a collection.

@@ -24,6 +24,11 @@ func TestThrottleCollectsOnlyWhenTheHeapGrowsNearItsLimit(t *testing.T) {
 	}
 }
 
+func TestThrottleLeavesSmallHeapRoomForStacks(t *testing.T) {
+	require.False(t, new(Throttle).isCollectionDue(usage{limitBytes: 350 << 20, totalBytes: 260 << 20}))
+	require.True(t, new(Throttle).isCollectionDue(usage{limitBytes: 350 << 20, totalBytes: 280 << 20}))
+}
+
 func TestThrottleForgetsLiveObjectsThatWereFreed(t *testing.T) {
 	runtime.GC()
 	throttle := Throttle{baselineBytes: 1 << 40}

@@ -22,6 +22,8 @@ type Message interface {
 // below which gRPC reports nothing. OnReleased may not run if the connection closes.
 type TrackedMessage struct {
 	Message
+	// Buffer takes the encoding, and has its size.
+	Buffer []byte
 	// Context is that of the call.
 	Context    context.Context
 	OnReleased func()
@@ -38,9 +40,9 @@ type trackedBuffer struct {
 }
 
 // newTrackedBuffer returns a buffer that does not keep message alive.
-func newTrackedBuffer(message *TrackedMessage, size int) *trackedBuffer {
+func newTrackedBuffer(message *TrackedMessage) *trackedBuffer {
 	release := sync.OnceFunc(message.OnReleased)
-	buffer := &trackedBuffer{Buffer: mem.NewBuffer(message.Get(size), &TrackedMessage{OnReleased: release}), release: release}
+	buffer := &trackedBuffer{Buffer: mem.NewBuffer(new(message.Buffer), &TrackedMessage{OnReleased: release}), release: release}
 	buffer.ctx.Store(new(message.Context))
 	return buffer
 }
@@ -52,7 +54,7 @@ func (b *trackedBuffer) Free() {
 	b.Buffer.Free()
 }
 
-// Get implements mem.BufferPool. The default pool would round 33 KiB up to 1 MiB.
+// Get implements mem.BufferPool.
 func (*TrackedMessage) Get(length int) *[]byte { return new(make([]byte, length)) }
 
 // Put implements mem.BufferPool.
@@ -72,7 +74,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	size := message.SizeVT()
 	var buffer mem.Buffer
 	if tracked, ok := message.(*TrackedMessage); ok {
-		buffer = newTrackedBuffer(tracked, size)
+		buffer = newTrackedBuffer(tracked)
 	} else if mem.IsBelowBufferPoolingThreshold(size) {
 		buffer = make(mem.SliceBuffer, size)
 	} else {

@@ -12,8 +12,9 @@ import (
 
 // queueMessage does what gRPC's SendMsg does, and returns the reference that the connection's writer holds.
 func queueMessage(ctx context.Context, t *testing.T, releaseCount *int) mem.BufferSlice {
+	record := &pb.Record{Value: make([]byte, 4<<10)}
 	data, err := codec{}.Marshal(&TrackedMessage{
-		Message: &pb.Record{Value: make([]byte, 4<<10)}, Context: ctx, OnReleased: func() { *releaseCount++ },
+		Message: record, Buffer: make([]byte, record.SizeVT()), Context: ctx, OnReleased: func() { *releaseCount++ },
 	})
 	require.NoError(t, err)
 	data.Ref()

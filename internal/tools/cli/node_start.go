@@ -54,7 +54,8 @@ leaderships, finishes its requests and exits.`,
 				return withExitCode(exitUsage, err)
 			}
 			heap.SetLimit(config.Budget.GetHeapLimitBytes())
-			config.Budget.PaceAllocation = new(heap.Throttle).PaceAllocation
+			throttle := new(heap.Throttle)
+			config.Budget.PaceAllocation, config.Budget.AllocateBuffer = throttle.PaceAllocation, throttle.AllocateBuffer
 			heap.FollowAllocation(command.Context())
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
