@@ -26,6 +26,7 @@ type connection struct {
 	writeMutex sync.Mutex
 	isFinished atomic.Bool
 	segments   segmentReader
+	pacing     pacingCheck
 	// unacknowledgedSince is when the first message after the last frame received was written, and
 	// unansweredSince when the first after the last frame written was received. Zero means none.
 	unacknowledgedSince, unansweredSince atomic.Int64
@@ -107,7 +108,9 @@ func hasResponses(message *peerpb.Message) bool { return len(message.ForwardRepl
 func (c *connection) writeLocked(batch *peerpb.MessageBatch) (ok bool) {
 	c.unansweredSince.Store(0)
 	if len(batch.Messages) > 0 {
-		c.unacknowledgedSince.CompareAndSwap(0, int64(c.transport.getElapsed()))
+		now := c.transport.getElapsed()
+		c.unacknowledgedSince.CompareAndSwap(0, int64(now))
+		c.pacing.runIfDue(c.conn, now)
 	}
 	err := c.conn.Send(batch)
 	c.segments.isActive.Store(true)
