@@ -12,5 +12,6 @@ type SendState struct {
 	OutOfOrderBytes uint64
 	// WindowLimitedTime is the total time for which the other end's receive window has delayed sending.
 	WindowLimitedTime time.Duration
-	RoundTripTime     time.Duration
+	// RoundTripTime is a moving average, which includes the other end's delay of acknowledgements.
+	RoundTripTime, MinRoundTripTime time.Duration
 }

@@ -13,7 +13,7 @@ import (
 // response is no reason to repeat or to dial. It only causes a ping, which waits in the same
 // sockets and links as the requests, but in no shard's queue. A client leaves a path
 // if its ping is still unanswered, and a later ping on another connection has overtaken it; or if
-// it loses packets, and another is prompt. A busy shard, a busy client and a saturated downlink
+// it loses or queues packets, and another is prompt. A busy shard, a busy client and a saturated downlink
 // that all connections share meet neither condition.
 //
 // With the default AttemptTimeout, the first ping leaves 125 ms after the
@@ -66,6 +66,7 @@ type pathState struct {
 	pongTime, roundTrip time.Duration
 	lastCheckTime       time.Duration
 	loss                lossMeter
+	queueingDelay       time.Duration
 	// hasPromptAlternative says that the ping that overtook this one met no queue.
 	isOvertaken, hasPromptAlternative bool
 }
@@ -85,6 +86,8 @@ type PathSample struct {
 	// IsTransferring says that a large frame is crossing the link.
 	IsTransferring bool
 	Segments       SegmentCounts
+	// QueueingDelay is the kernel's mean round trip, less its shortest.
+	QueueingDelay time.Duration
 }
 
 // PathAction says what to do about a connection.
@@ -103,10 +106,10 @@ func (s *Selector) GetPingDelay() time.Duration { return s.options.AttemptTimeou
 
 func (s *Selector) getCheckTime(node *Node) time.Duration {
 	path := &node.path
-	switch {
+	switch lastTime := max(path.markTime, path.lastCheckTime); {
 	case path.pingTime != 0:
 		return path.lastCheckTime + s.GetPingDelay()/2
-	case node.mayBeLossy(max(path.markTime, path.lastCheckTime)):
+	case node.mayBeLossy(lastTime) || node.mayBeCongested(lastTime):
 		return max(path.markTime+s.GetPingDelay(), path.lastCheckTime+s.GetPingDelay()/2)
 	}
 	return max(path.markTime+s.GetPingDelay(), path.nextPingTime)
@@ -180,7 +183,7 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 		}
 		return action
 	}
-	path.lastCheckTime = now
+	path.lastCheckTime, path.queueingDelay = now, sample.QueueingDelay
 	path.loss.addSample(sample.Segments, now)
 	switch {
 	case path.pingTime == 0:
@@ -201,13 +204,13 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 		if isPingLate {
 			action.PingTarget = s.comparePaths(node, now)
 		}
-		if node.isLossy(now) && !path.isOvertaken && action.PingTarget == nil {
-			action.PingTarget = s.leaveLossyPath(node, now)
+		if node.isImpaired(now) && !path.isOvertaken && action.PingTarget == nil {
+			action.PingTarget = s.leaveImpairedPath(node, now)
 		}
 		action.IsLeft = path.isOvertaken
 	}
 	// A slow or lossy link is never silent for long, and its pings get through in the end.
-	isCheap := (node.isLossy(now) || s.isBusy()) && path.hasPromptAlternative && unansweredCount <= maxCheapRepeatCount
+	isCheap := (node.isImpaired(now) || s.isBusy()) && path.hasPromptAlternative && unansweredCount <= maxCheapRepeatCount
 	action.MayRepeat = path.isOvertaken && (isCheap || isPingLate && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout))
 	path.isOvertaken = path.isOvertaken && node.IsAwaitingPong() // Only a pong would clear it.
 	return action
@@ -280,11 +283,12 @@ func (n *Node) IsAwaitingResponse() bool { return n.path.answeredCount != n.path
 func (n *Node) isBypassed(now time.Duration) bool { return n.path.isOvertaken || now < n.bypassedUntil }
 
 // ClaimRepeat reports whether call's attempt, on an overtaken path, ends as lost. Its node may
-// still hold it, so that spends the budget, unless another path is prompt and this one is lossy,
-// or has been silent for a whole AttemptTimeout. A queue on a shared link does not explain that.
+// still hold it, so that spends the budget, unless another path is prompt and this one is lossy, is congested
+// and has held the attempt for half of an AttemptTimeout, or has been silent for a whole AttemptTimeout. A queue on a shared link does not explain that.
 func (s *Selector) ClaimRepeat(call *Call, now time.Duration) bool {
 	path, timeout := &call.Node.path, s.options.AttemptTimeout
 	isCheap := call.RequestBytes <= MaxCheapRepeatBytes
-	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && call.Node.isLossy(now)) ||
+	isStranded := call.Node.isLossy(now) || call.Node.isCongested(now) && now-call.SentAt >= timeout/2
+	return path.hasPromptAlternative && (now-path.silenceStart >= timeout || isCheap && isStranded) ||
 		(isCheap || now-path.pingTime >= timeout) && s.options.Budget.Withdraw(retry.CauseFailover)
 }

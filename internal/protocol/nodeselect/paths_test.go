@@ -1,14 +1,12 @@
 package nodeselect
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // pathRun is what a client did about the unanswered calls on its first home.
@@ -83,6 +81,8 @@ func TestSlownessAloneCausesOnlyPings(t *testing.T) {
 		"busy shard":                 {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond}, 7},
 		"busy shard and mild loss":   {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond, lossShare: 0.05}, 7},
 		"loss on a full shared link": {pathCase{firstRoundTrip: 200 * time.Millisecond, otherRoundTrip: 200 * time.Millisecond, lossShare: 0.4}, 17},
+		"gateway is short of CPU":    {pathCase{firstRoundTrip: 110 * time.Millisecond, otherRoundTrip: time.Millisecond, sample: PathSample{QueueingDelay: 45 * time.Millisecond}}, 7},
+		"all paths share a queue":    {pathCase{firstRoundTrip: 110 * time.Millisecond, otherRoundTrip: 100 * time.Millisecond, sample: PathSample{QueueingDelay: 110 * time.Millisecond}}, 13},
 		"all paths are slow":         {pathCase{firstRoundTrip: time.Second, otherRoundTrip: 800 * time.Millisecond}, 13},
 		"all paths are saturated":    {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Hour, isAnswering: true}, 3},
 		"client is short of CPU":     {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsProcessLate: true}}, 0},
@@ -115,9 +115,14 @@ func TestSlowLinkIsLeftWithinBudget(t *testing.T) {
 	require.Zero(t, run.closeTime)
 }
 
-func TestKnownBugRequestsBeyondBudgetStayOnCappedGateway(t *testing.T) {
-	run := pathCase{firstRoundTrip: 3 * time.Second, otherRoundTrip: time.Millisecond, isAnswering: true}.run(t, 2*time.Second)
-	knownbugs.ExpectFailure(t, "LOAD-3", run.repeatCount < stalledCallCount, fmt.Sprintf("%d of %d requests had left after 2 s", run.repeatCount, stalledCallCount))
+// A queue of 110 ms makes no ping late, and one of 3 s outlasts the budget.
+func TestAllRequestsLeaveCappedGateway(t *testing.T) {
+	for _, delay := range []time.Duration{110 * time.Millisecond, 3 * time.Second} {
+		capped := pathCase{firstRoundTrip: delay, otherRoundTrip: time.Millisecond, isAnswering: true, sample: PathSample{QueueingDelay: delay}}
+		run := capped.run(t, 600*time.Millisecond)
+		require.Equal(t, stalledCallCount, run.repeatCount, "queue of %v", delay)
+		require.Zero(t, run.dialCount)
+	}
 }
 
 func TestLossyPathIsLeftAlthoughItsPingsArePrompt(t *testing.T) {

@@ -2,8 +2,8 @@ package nodeselect
 
 import "time"
 
-// A link that loses many packets still delivers about half of the pings in time, while single requests
-// wait for seconds, in its sockets or in those of its node. Only the kernel's counters show that.
+// A link that loses many packets, or is far too slow for its node's traffic, still delivers most pings in time, while
+// single requests wait for seconds, in its sockets or in those of its node. Only the kernel's measurements show that.
 
 const (
 	// A path is lossy if it has lately retransmitted more than one segment, and at least minLossShare of them.
@@ -12,6 +12,9 @@ const (
 	lossWindow = 2 * time.Second
 	// The segments of a longer interval between two samples count as maxOldSegments at most.
 	maxOldSegments = 8
+	// A path is congested if both its segments and its last ping have waited for minQueueingDelay. A node that
+	// is only short of CPU answers pings late, but its kernel delays an acknowledgement by about 40 ms at most.
+	minQueueingDelay = 60 * time.Millisecond
 )
 
 // SegmentCounts holds a socket's cumulative counters, which wrap.
@@ -49,16 +52,42 @@ func (n *Node) isLossy(now time.Duration) bool {
 	return n.getLossLevel(now) >= 1 || n.isBypassed(now) && n.mayBeLossy(now)
 }
 
-// leaveLossyPath leaves lossy if another path has just answered a ping promptly. Otherwise it returns the next node to ping, or nil.
-func (s *Selector) leaveLossyPath(lossy *Node, now time.Duration) *Node {
+// getPingWait returns the longer of the waits for the pending ping and for a recent one.
+func (p *pathState) getPingWait(now time.Duration) (wait time.Duration) {
+	if p.pingTime != 0 {
+		wait = now - p.pingTime
+	}
+	if now-p.pongTime <= lossWindow {
+		wait = max(wait, p.roundTrip)
+	}
+	return wait
+}
+
+// mayBeCongested calls for further samples, because the kernel's mean follows a new queue slowly.
+func (n *Node) mayBeCongested(now time.Duration) bool {
+	return n.primary == nil && n.path.getPingWait(now) >= minQueueingDelay
+}
+
+func (n *Node) isCongested(now time.Duration) bool {
+	return n.mayBeCongested(now) && n.path.queueingDelay >= minQueueingDelay
+}
+
+func (n *Node) isImpaired(now time.Duration) bool { return n.isLossy(now) || n.isCongested(now) }
+
+// leaveImpairedPath leaves impaired if another path has just answered a ping promptly. Otherwise it returns the next node to ping, or nil.
+func (s *Selector) leaveImpairedPath(impaired *Node, now time.Duration) *Node {
+	maxRoundTrip := s.GetPingDelay()
+	if !impaired.isLossy(now) { // A queue that both paths share delays them alike.
+		maxRoundTrip = min(maxRoundTrip, impaired.path.getPingWait(now)/4)
+	}
 	for _, node := range s.appendGateways(nil) {
 		switch other := &node.path; {
-		case node == lossy, node.isBypassed(now), node.isLossy(now), node.IsAwaitingPong():
-		case other.pongTime <= max(lossy.path.markTime, now-s.options.AttemptTimeout):
+		case node == impaired, node.isBypassed(now), node.isImpaired(now), node.IsAwaitingPong():
+		case other.pongTime <= max(impaired.path.markTime, now-s.options.AttemptTimeout):
 			return s.beginPing(node, now)
-		case other.roundTrip < s.GetPingDelay():
-			lossy.path.hasPromptAlternative = true
-			s.leavePath(lossy, now)
+		case other.roundTrip < maxRoundTrip:
+			impaired.path.hasPromptAlternative = true
+			s.leavePath(impaired, now)
 			return nil
 		}
 	}
