@@ -32,6 +32,8 @@ const (
 	minBatchDelay, maxBatchDelay = 2300 * time.Microsecond, 10 * time.Millisecond
 	eagerBatchBytes              = 32 << 10
 	batchedIntervalFactor        = 4
+	// Behind a saturated downlink, a request gathers for no longer than its timeout divided by timeoutBatchDivisor.
+	timeoutBatchDivisor = 16
 	// A batch above maxInlineBytes takes longer to write than a goroutine takes to start.
 	maxInlineBytes = 16 << 10
 )
@@ -73,8 +75,9 @@ type sender struct {
 	// dueTime ends the newest batch's wait. All senders of the process use the same times, so they share timers.
 	dueTime time.Duration
 	// isSending gives one goroutine the socket.
-	isSending  bool
-	isTimerSet bool
+	isSending bool
+	// timerTime is when the earliest timer fires, or zero.
+	timerTime time.Duration
 	// unansweredCount requests have left queue.
 	unansweredCount int
 	enqueuedAt      time.Duration
@@ -82,10 +85,11 @@ type sender struct {
 	meanInterval time.Duration
 	// advisedDelay is the node's latest batch_delay_micros.
 	advisedDelay time.Duration
+	downlink     downlinkMeter
 }
 
 func (s *sender) getBatchDelay() time.Duration {
-	return min(max(s.advisedDelay, minBatchDelay), maxBatchDelay)
+	return max(min(s.advisedDelay, maxBatchDelay), minBatchDelay, s.downlink.getBatchDelay())
 }
 
 func (s *sender) getMaxBatchedInterval() time.Duration {
@@ -97,8 +101,12 @@ func (s *sender) getMaxBatchedInterval() time.Duration {
 func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, now time.Duration) (mustFlush bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if last := len(s.queue) - 1; last < 0 || len(s.queue[last].data)+byteCount > maxBatchBytes || now-s.batchStart > maxBatchAge {
+	if last := len(s.queue) - 1; last < 0 || len(s.queue[last].data)+byteCount > maxBatchBytes || s.isBatchOld(now) {
 		s.beginBatch(now)
+	}
+	// A ping measures the path, and not this wait.
+	if wait := s.dueTime - now; wait > maxBatchDelay && (request.GetRoutes != nil || wait > (deadline-now)/timeoutBatchDivisor) {
+		s.dueTime = now.Truncate(maxBatchDelay) + maxBatchDelay
 	}
 	if request.RemainingMs = admission.ToRemainingMs(deadline - now); s.hasNodeTime {
 		request.RemainingMs = admission.ToRemainingMs(deadline - s.batchStart)
@@ -150,7 +158,11 @@ func (s *sender) sendQuery(query *pb.Request) {
 func (s *sender) isLate(now time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.queue) > 0 && !s.isWriting.Load() && (len(s.queue) > 1 || now-s.batchStart > maxBatchAge)
+	return len(s.queue) > 0 && !s.isWriting.Load() && (len(s.queue) > 1 || s.isBatchOld(now))
+}
+
+func (s *sender) isBatchOld(now time.Duration) bool {
+	return now > max(s.batchStart+maxBatchAge, s.dueTime+maxBatchAge/2)
 }
 
 func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mustFlush bool) {
@@ -162,6 +174,7 @@ func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mus
 		s.advisedDelay = 0
 	}
 	s.unansweredCount -= len(batch.Responses)
+	s.downlink.recordBatch(batch, s.unansweredCount == 0, now)
 	return s.claimSocket(now)
 }
 
@@ -180,8 +193,8 @@ func (s *sender) checkDue(now time.Duration) bool {
 		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > s.getMaxBatchedInterval() {
 		return len(s.queue) > 0
 	}
-	if !s.isTimerSet {
-		s.isTimerSet = true
+	if s.timerTime == 0 || s.dueTime < s.timerTime {
+		s.timerTime = s.dueTime
 		scheduleSend(s, s.dueTime, now)
 	}
 	return false
@@ -190,7 +203,7 @@ func (s *sender) checkDue(now time.Duration) bool {
 func (s *sender) handleTimer() (mustFlush bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isTimerSet = false
+	s.timerTime = 0
 	return s.claimSocket(readClock())
 }
 
@@ -230,7 +243,7 @@ func (s *sender) waitForSocket() {
 func (s *sender) sendBatch() {
 	batch := s.queue[0]
 	s.setQueue(slices.Delete(s.queue, 0, 1))
-	s.unansweredCount += batch.requestCount
+	s.unansweredCount, s.downlink.sendTime = s.unansweredCount+batch.requestCount, readClock()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	if s.socket.Send(batch) != nil {
