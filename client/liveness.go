@@ -66,7 +66,7 @@ func (k *connectionCheck) sampleSocket(attemptTimeout, now time.Duration) {
 	k.sample.IsProcessLate = k.sender.isLate(now)
 	state := socket.GetSendState()
 	k.sample.Segments = nodeselect.SegmentCounts{SentCount: state.SegmentCount, RetransmittedCount: state.RetransmissionCount}
-	k.sample.QueueingDelay = state.RoundTripTime - state.MinRoundTripTime
+	k.sample.QueueingDelay = state.RoundTripTime + state.RoundTripDeviation - state.MinRoundTripTime
 	progressTime, unacknowledgedBytes := k.transfer.sampleSocket(k.sender.socket, state, k.silenceStart, attemptTimeout/4, now)
 	k.sample.IsTransferring, k.unacknowledgedBytes = progressTime != 0 && now-progressTime < getMaxTransferGap(attemptTimeout), unacknowledgedBytes
 }

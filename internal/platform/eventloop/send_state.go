@@ -13,5 +13,5 @@ type SendState struct {
 	// WindowLimitedTime is the total time for which the other end's receive window has delayed sending.
 	WindowLimitedTime time.Duration
 	// RoundTripTime is a moving average, which includes the other end's delay of acknowledgements.
-	RoundTripTime, MinRoundTripTime time.Duration
+	RoundTripTime, RoundTripDeviation, MinRoundTripTime time.Duration
 }

@@ -177,7 +177,7 @@ func (s *Socket) GetSendState() (state SendState) {
 				SegmentCount: info.Data_segs_out, RetransmissionCount: info.Total_retrans,
 				OutOfOrderBytes:   min(uint64(info.Sacked)*uint64(info.Snd_mss), uint64(queuedBytes)),
 				WindowLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond, RoundTripTime: time.Duration(info.Rtt) * time.Microsecond,
-				MinRoundTripTime: time.Duration(info.Min_rtt) * time.Microsecond,
+				RoundTripDeviation: time.Duration(info.Rttvar) * time.Microsecond, MinRoundTripTime: time.Duration(info.Min_rtt) * time.Microsecond,
 			}
 		}
 	})

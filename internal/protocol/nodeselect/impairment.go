@@ -63,7 +63,7 @@ func (p *pathState) getPingWait(now time.Duration) (wait time.Duration) {
 	return wait
 }
 
-// mayBeCongested calls for further samples, because the kernel's mean follows a new queue slowly.
+// mayBeCongested calls for a sample of the socket at each check, and not only with a ping.
 func (n *Node) mayBeCongested(now time.Duration) bool {
 	return n.primary == nil && n.path.getPingWait(now) >= minQueueingDelay
 }

@@ -86,7 +86,7 @@ type PathSample struct {
 	// IsTransferring says that a large frame is crossing the link.
 	IsTransferring bool
 	Segments       SegmentCounts
-	// QueueingDelay is the kernel's mean round trip, less its shortest.
+	// QueueingDelay is the kernel's mean round trip and its deviation, less its shortest. That follows a new queue within two segments.
 	QueueingDelay time.Duration
 }
 
