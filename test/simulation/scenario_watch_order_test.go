@@ -136,6 +136,27 @@ func TestWatchedWritePassesUndecidedTransaction(t *testing.T) {
 	})
 }
 
+func TestWatchedWriteWaitsForSilentHome(t *testing.T) {
+	runTxnScenarios(t, map[string]bool{"release arrives": true, "home answers": false}, func(s txnScenario, isReleased bool) {
+		watcher := s.establishWatch(s.other, &pb.WatchRequest{})
+		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
+		releases := s.holdRelease()
+		queries := s.Network.Hold(matchResolution(pb.TxnResolution_KIND_QUERY).matchPacket)
+		write := s.sendTxn(s.other, newCheckout("second", neighborSeat))
+		s.executeTxn(newCheckout("third", rightSeat))
+		s.RunFor(300 * time.Millisecond)
+		s.Nil(write.Response)
+		if isReleased {
+			releases.Release()
+		} else {
+			queries.Release()
+		}
+		s.requireEventWithin(100*time.Millisecond, watcher, pb.WatchEvent_KIND_PUT, neighborSeat, "second")
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, write)
+		checkWatchers(s.Cluster, watcher)
+	})
+}
+
 func TestWatchMarkWaitsForTransaction(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
 		watchers := append(s.establishMultiplexedWatches(s.other, &pb.WatchRequest{Start: []byte(leftSeat)}, 2), s.establishWatch(s.other, &pb.WatchRequest{}))
