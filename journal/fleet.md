@@ -95,3 +95,9 @@ With TLS, disks at 125 MiB/s, shards of 128 MiB and 150 s, **no request failed**
 ## Longer rounds on both shapes
 
 The question, before 1,000 machines are borrowed: with rounds that follow the round trip, do 240 machines have the headroom for their on-sales and a zone's loss together? And what does a write cost on the fleet now, at 2,000 and at 200 writes/s a shard?
+
+**240 machines,** at 26c1ed9a. A node's packets fell from 1,900 to about 850 a second, but its machine stayed at 0.52 of its core. **One sale collapsed for 100 s, and failed 616,091 requests;** another failed 51,500. The three machines of the first were saturated, their nodes got 0.27 of a core beside the tunnel, and placement moved nothing. After the zone's loss, about 90 shards whose two survivors were such machines did not serve, and 120,560 other requests failed.
+
+## A collapsed voter set
+
+The question: why does placement not relieve three nodes that serve almost nothing? One machine lacks the tunnel's cost for each packet, which starves the node. 66 machines with the same load for each are enough, with the status recorded every few seconds.
