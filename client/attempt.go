@@ -14,6 +14,10 @@ func (d *dispatcher) sendAttempt(call *call, now time.Duration) {
 		d.schedule.wakeCallAt(call, now+time.Millisecond)
 		return
 	}
+	if result := call.retry.CheckLateRetry(call.getTimeout(), call.deadline-now); result != nil && !d.config.NaiveRetries {
+		d.finishCall(call, result)
+		return
+	}
 	node := d.selector.Choose(&call.Call, now)
 	if !node.IsReady() || d.connections[node.Index].sender.isFull.Load() {
 		d.waiting.addCall(call, node, now)

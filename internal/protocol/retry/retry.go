@@ -133,6 +133,14 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 	return decision
 }
 
+// CheckLateRetry returns the result of a request whose retry FitDeadline has timed, but a busy process has run late, or nil.
+func (s *State) CheckLateRetry(timeout, remaining time.Duration) *pb.Response {
+	if s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED || remaining >= GetLastAttemptTime(timeout)/4*3 {
+		return nil
+	}
+	return s.newResult(s.lastFailure)
+}
+
 // GetLastAttemptTime returns what must remain of timeout for a request to be sent to a busy shard.
 func GetLastAttemptTime(timeout time.Duration) time.Duration {
 	return min(timeout/4*3, maxLastAttemptTime)

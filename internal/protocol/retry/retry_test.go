@@ -149,3 +149,20 @@ func TestTransientRefusalIsRetriedSlowlyUntilShortlyBeforeTheDeadline(t *testing
 	require.Less(t, remaining, timeout/9)
 	require.Less(t, state.attemptCount, 15)
 }
+
+func TestLateRetryOfRefusedWriteEndsAsRejected(t *testing.T) {
+	const timeout = 10 * time.Second
+	var budget Budget
+	state := State{IsWrite: true}
+	require.Nil(t, state.CheckLateRetry(timeout, time.Millisecond), "a first attempt")
+	state.BeginAttempt()
+	require.Nil(t, state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf).Result)
+	require.Nil(t, state.CheckLateRetry(timeout, maxLastAttemptTime-10*time.Millisecond))
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, state.CheckLateRetry(timeout, 100*time.Millisecond).Outcome)
+
+	state.BeginAttempt()
+	state.Decide(NewLostResponse("no response"), &budget, returnHalf)
+	state.BeginAttempt()
+	state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf)
+	require.Nil(t, state.CheckLateRetry(timeout, time.Millisecond), "only another attempt can end the doubt")
+}
