@@ -107,7 +107,7 @@ func TestLeanClientsWithValuesThatCompress(t *testing.T) {
 }
 
 // The leader alone could answer only five requests in six.
-func TestRelaysCarryMoreThanTheLeadersPacketRate(t *testing.T) {
+func TestGatewaysCarryMoreThanTheLeadersPacketRate(t *testing.T) {
 	result := runOnSale(t, "--local-nodes 3 --packet-rate 7000 --rate 8400 --connections 300 --mix single-key --surge-at 1s")
 	require.Positive(t, result.RelayedShare)
 	require.Zero(t, result.FailedCount+result.UnknownCount, "%+v", result.Failures)

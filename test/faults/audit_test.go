@@ -61,7 +61,7 @@ type audit struct {
 }
 
 func startAudit(t *testing.T) *audit {
-	if *usesRelays {
+	if *usesGateways {
 		return startAuditOfBinary(t, harness.GetBinary(t), eagerRelaysFlag)
 	}
 	return startAuditOfBinary(t, harness.GetBinary(t))

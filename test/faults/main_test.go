@@ -20,7 +20,7 @@ var (
 	faultInterval   = flag.Int("fault-interval", 6, "splits for each fault in TestConsecutiveSplits")
 	pauseTrialCount = flag.Int("pause-trials", 0, "trials of each fault and role in TestCutoverPause")
 	pausePartCount  = flag.Int("pause-parts", 2, "children of each split in TestCutoverPause")
-	usesRelays      = flag.Bool("relays", false, "make the Go clients of every test use relays")
+	usesGateways    = flag.Bool("gateways", false, "make the Go clients of every test use gateways")
 	keepsLogs       = flag.Bool("keep-logs", false, "keep the node logs of a run that passes")
 )
 
@@ -99,8 +99,8 @@ func runConsecutiveSplits(t *testing.T, maxExtraChildCount int) {
 	a.finish()
 }
 
-// TestFaultsWithRelays hits leaders and followers in turn. In so small a cluster, both are also relays.
-func TestFaultsWithRelays(t *testing.T) {
+// TestFaultsWithGateways hits leaders and followers in turn. In so small a cluster, both are also gateways.
+func TestFaultsWithGateways(t *testing.T) {
 	t.Parallel()
 	a := startAuditOfBinary(t, harness.GetBinary(t), eagerRelaysFlag)
 	for index, f := range singleFaults {

@@ -64,7 +64,7 @@ type Cluster struct {
 	History  *History
 	// TxnHistory has the operations on the keys that transactions across partitions use.
 	TxnHistory *TxnHistory
-	// RelayedAttemptCount counts the attempts of clients that followed relay advice.
+	// RelayedAttemptCount counts the attempts that clients sent through a gateway by choice.
 	RelayedAttemptCount int
 
 	t        testing.TB

@@ -97,7 +97,7 @@ func runSingleFaults(t *testing.T, steps []string, prepareSplit func(*scenario) 
 	}
 	runScenarios(t, variants, func(s *scenario, v variant) {
 		m, isInjected := map[string]*Machine{"leader": s.leader, "follower": s.follower, "other": s.other}[v.role], false
-		// The Go client leaves a faulty node by probes that test/faults covers. These clients use the others.
+		// The Go client leaves a faulty node by pings, which test/faults covers. These clients use the others.
 		s.StartWorkloadThrough(slices.DeleteFunc(slices.Clone(s.Machines), func(other *Machine) bool { return other == m }))
 		split, release := prepareSplit(s)
 		cutoverSteps[v.step](s, m, split, func() {

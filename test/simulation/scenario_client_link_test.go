@@ -64,18 +64,18 @@ func TestSlowResponseLinkPausesCutoverBriefly(t *testing.T) {
 }
 
 // Clients that are short of CPU read every response late.
-func TestLateClientsLeaveCappedRelay(t *testing.T) {
-	checkCappedRelay(t, 20*time.Millisecond, 300*time.Millisecond)
+func TestLateClientsLeaveCappedGateway(t *testing.T) {
+	checkCappedGateway(t, 20*time.Millisecond, 300*time.Millisecond)
 }
 
-func TestVeryLateClientsLeaveCappedRelay(t *testing.T) {
-	checkCappedRelay(t, 100*time.Millisecond, 600*time.Millisecond)
+func TestVeryLateClientsLeaveCappedGateway(t *testing.T) {
+	checkCappedGateway(t, 100*time.Millisecond, 600*time.Millisecond)
 }
 
-func checkCappedRelay(t *testing.T, responseInterval, baseDelay time.Duration) {
+func checkCappedGateway(t *testing.T, responseInterval, baseDelay time.Duration) {
 	t.Parallel()
 	s := startRelayedSale(t)
-	getDelay := newResponseQueue(s.findRelay(), responseInterval, baseDelay)
+	getDelay := newResponseQueue(s.findGateway(), responseInterval, baseDelay)
 	for _, client := range s.clients {
 		client.GetResponseDelay = getDelay
 	}

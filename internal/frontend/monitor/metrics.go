@@ -94,7 +94,7 @@ func collectRequests(out emitter, stats node.Stats) {
 	out.emitCounter("reads_total", "Read requests served by this node.", float64(counters.Reads.Load()))
 	out.emitCounter("follower_reads_total", "Read requests served by this node as follower.", float64(counters.FollowerReads.Load()))
 	out.emitCounter("rejections_total", "Requests that admission control refused.", float64(counters.Rejections.Load()))
-	out.emitGauge("advised_relays", "Nodes through which this one tells its clients to send.", float64(stats.AdvisedRelayCount))
+	out.emitGauge("advised_relays", "Nodes through which this one tells clients of v0.4.0 to send.", float64(stats.AdvisedRelayCount))
 	out.emitCounter("forwarded_requests_total", "Requests sent on to another node.", float64(stats.ForwardedCount))
 	out.emitCounter("redirects_total", "Requests whose sender's route was stale.", float64(stats.RedirectCount))
 }

@@ -330,7 +330,7 @@ func TestReplyWaitsForRoomInItsLane(t *testing.T) {
 	require.True(t, collector.HasRoom(0, 0))
 }
 
-func TestRelayPassesAdviceOnAndAttachesOnlyNewerRoutes(t *testing.T) {
+func TestGatewayPassesAdviceOnAndAttachesOnlyNewerRoutes(t *testing.T) {
 	f := newFixture(t)
 	current, stale := newPut(10, "a"), newPut(11, "a")
 	current.RelayAdviceId, stale.RelayAdviceId, stale.Generation = 7, 7, 9

@@ -11,7 +11,7 @@ var isolated = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the 
 
 // isNewlyIsolated reports whether the last other member of shard has stopped answering within
 // holdTimeout. During an election no node serves, so a client cannot tell which one to leave.
-// Later its probes can, and if the members are down, prompt rejections would only multiply its retries.
+// Later the gateway reports it as unreachable, and if the members are down, prompt rejections would only multiply its retries.
 func (g *Gateway) isNewlyIsolated(shard *pb.Shard, now time.Duration) bool {
 	if g.GetPeerSilence == nil {
 		return false

@@ -73,7 +73,7 @@ func (s *relayedSale) measure(duration time.Duration) (counts saleCounts) {
 	return counts
 }
 
-func (s *relayedSale) findRelay() *Machine {
+func (s *relayedSale) findGateway() *Machine {
 	shard := s.FindRoute(splitKey).Shard
 	return s.Machines[slices.IndexFunc(s.Machines, func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) == nil })]
 }
@@ -85,12 +85,12 @@ func TestRelayedSaleSurvivesFault(t *testing.T) {
 		maxLatency   time.Duration
 		maxDialCount int
 	}{
-		"split":              {func(s *relayedSale) { s.Split(splitKey, pb.Cut_CUT_LINK) }, 250 * time.Millisecond, 0},
-		"leader killed":      {func(s *relayedSale) { s.FindLeader(splitKey).Kill() }, 250 * time.Millisecond, 0},
-		"leader loses power": {func(s *relayedSale) { s.FindLeader(splitKey).LosePower(false) }, time.Second, saleClientCount / 2},
-		"relay killed":       {func(s *relayedSale) { s.findRelay().Kill() }, 300 * time.Millisecond, saleClientCount * 2},
-		"relay loses power":  {func(s *relayedSale) { s.findRelay().LosePower(false) }, 500 * time.Millisecond, saleClientCount},
-		"relay is cut off":   {func(s *relayedSale) { s.Network.Isolate(s.findRelay()) }, 500 * time.Millisecond, saleClientCount},
+		"split":               {func(s *relayedSale) { s.Split(splitKey, pb.Cut_CUT_LINK) }, 250 * time.Millisecond, 0},
+		"leader killed":       {func(s *relayedSale) { s.FindLeader(splitKey).Kill() }, 250 * time.Millisecond, 0},
+		"leader loses power":  {func(s *relayedSale) { s.FindLeader(splitKey).LosePower(false) }, time.Second, saleClientCount / 2},
+		"gateway killed":      {func(s *relayedSale) { s.findGateway().Kill() }, 300 * time.Millisecond, saleClientCount * 2},
+		"gateway loses power": {func(s *relayedSale) { s.findGateway().LosePower(false) }, 500 * time.Millisecond, saleClientCount},
+		"gateway is cut off":  {func(s *relayedSale) { s.Network.Isolate(s.findGateway()) }, 500 * time.Millisecond, saleClientCount},
 	} {
 		runParallel(t, name, func(t *testing.T) {
 			s := startRelayedSale(t)
@@ -128,14 +128,14 @@ func TestHomeClientsLeaveLeaderOnlyDuringSurge(t *testing.T) {
 	s.Check()
 }
 
-// SURGE-4: every other node still reaches the relay and the leader, so no election ends the wait.
-func TestRelayThatIsCutOffFromLeaderPausesCutoverBriefly(t *testing.T) {
+// SURGE-4: every other node still reaches the gateway and the leader, so no election ends the wait.
+func TestGatewayThatIsCutOffFromLeaderPausesCutoverBriefly(t *testing.T) {
 	t.Parallel()
 	s := startRelayedSale(t)
-	relay, leader := s.findRelay(), s.FindLeader(splitKey)
+	gateway, leader := s.findGateway(), s.FindLeader(splitKey)
 	s.maxLatency = 0
 	blocked := s.Network.Drop(func(p *Packet) bool {
-		return p.From == relay && p.To == leader && p.Message.Forward != nil && p.Message.Forward.Command == nil
+		return p.From == gateway && p.To == leader && p.Message.Forward != nil && p.Message.Forward.Command == nil
 	})
 	s.Split(splitKey, pb.Cut_CUT_LINK)
 	s.RunFor(3 * promisedWritePause)
@@ -145,7 +145,7 @@ func TestRelayThatIsCutOffFromLeaderPausesCutoverBriefly(t *testing.T) {
 	s.Check()
 }
 
-func TestRelayRepeatsWriteWithIDInDoubt(t *testing.T) {
+func TestGatewayRepeatsWriteWithIDInDoubt(t *testing.T) {
 	for expected, inject := range map[pb.Outcome]func(s *relayedSale, leader *Machine){
 		pb.Outcome_OUTCOME_APPLIED: func(_ *relayedSale, leader *Machine) { leader.Kill() },
 		pb.Outcome_OUTCOME_UNKNOWN: func(s *relayedSale, _ *Machine) {
@@ -156,7 +156,7 @@ func TestRelayRepeatsWriteWithIDInDoubt(t *testing.T) {
 	} {
 		runParallel(t, expected.String(), func(t *testing.T) {
 			s := &relayedSale{Cluster: NewCluster(t, Options{Seed: *firstSeed, NodeCount: 4, Log: getLogWriter()})}
-			forwarder, leader := s.findRelay(), s.FindLeader(splitKey)
+			forwarder, leader := s.findGateway(), s.FindLeader(splitKey)
 			replies := s.Network.Drop(func(p *Packet) bool { return p.To == forwarder && len(p.Message.ForwardReply.GetResponses()) > 0 })
 			request := NewIncrement(leftKey)
 			request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: 1, Watermark: 1, DeadlineMicros: int64(s.Now().Add(time.Minute))}
@@ -170,7 +170,7 @@ func TestRelayRepeatsWriteWithIDInDoubt(t *testing.T) {
 				})
 			})
 			inject(s, leader)
-			s.WaitUntil("the relay answers", func() bool { return response != nil })
+			s.WaitUntil("the gateway answers", func() bool { return response != nil })
 			require.Empty(t, unmarked.Packets)
 			require.Equal(t, expected, response.Outcome)
 			if expected == pb.Outcome_OUTCOME_APPLIED {
@@ -181,21 +181,21 @@ func TestRelayRepeatsWriteWithIDInDoubt(t *testing.T) {
 }
 
 // This write has no ID, so a second attempt could apply it twice.
-func TestRelayDoesNotRepeatWriteWhoseReplyIsLost(t *testing.T) {
+func TestGatewayDoesNotRepeatWriteWhoseReplyIsLost(t *testing.T) {
 	t.Parallel()
 	s := &relayedSale{Cluster: NewCluster(t, Options{Seed: *firstSeed, NodeCount: 4, Log: getLogWriter()})}
-	forwarder, leader := s.findRelay(), s.FindLeader(splitKey)
+	forwarder, leader := s.findGateway(), s.FindLeader(splitKey)
 	replies := s.Network.Drop(func(p *Packet) bool { return p.To == forwarder && len(p.Message.ForwardReply.GetResponses()) > 0 })
 	var response *pb.Response
 	forwarder.Send(NewIncrement(leftKey), func(received *pb.Response) { response = received })
 	s.WaitUntil("the leader answers", func() bool { return len(replies.Packets) > 0 })
 	replies.Release()
 	leader.Kill()
-	s.WaitUntil("the relay answers", func() bool { return response != nil })
+	s.WaitUntil("the gateway answers", func() bool { return response != nil })
 	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, response.Outcome)
 }
 
-func TestRelayReturnsToSuspectLeaderWhoseFirstProbeWasLost(t *testing.T) {
+func TestGatewayReturnsToSuspectLeaderWhoseFirstProbeWasLost(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.executeThrough(s.spare, NewGet(leftKey))
 		s.Network.Block(s.leader, s.spare)
