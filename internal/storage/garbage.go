@@ -45,21 +45,27 @@ func (m *garbageMeasurement) sumBytes() int64 {
 	return m.flushed.DeletedBytes + m.flushed.ReplacedBytes + m.unflushed.DeletedBytes + m.unflushed.ReplacedBytes
 }
 
-// CollectGarbage starts to reclaim the space of deleted and replaced rows, which
+// CollectGarbage starts to reclaim the space of deleted and replaced rows, and small tables, which
 // a store with few writes would otherwise keep for ever. It calls flush, from any
 // task, if that needs a Seal. It does not block, and should be called periodically.
 func (s *Store) CollectGarbage(flush func()) {
-	if s.DiskBytes() < compaction.MinGarbageBytes || s.garbage.isRunning.Swap(true) {
+	mayHaveGarbage := s.DiskBytes() >= compaction.MinGarbageBytes
+	if !mayHaveGarbage && s.engine.options.Deterministic || s.garbage.isRunning.Swap(true) {
 		return
 	}
 	s.engine.options.Runtime.Go(func() {
-		defer s.garbage.isRunning.Store(false)
-		err := s.db.Use(func() error {
-			return errors.Join(s.collectDeletedSpans(flush), s.collectScannedGarbage(flush), s.collectGarbage(flush))
-		})
-		if err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
-			s.engine.options.Logger.Warn("reclaiming space failed", "directory", s.Directory(), "error", err)
+		var err error
+		if mayHaveGarbage {
+			err = s.db.Use(func() error {
+				return errors.Join(s.collectDeletedSpans(flush), s.collectScannedGarbage(flush), s.collectGarbage(flush))
+			})
 		}
+		s.coalesceSmallTables(func(coalesceErr error) {
+			defer s.garbage.isRunning.Store(false)
+			if err := errors.Join(err, coalesceErr); err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
+				s.engine.options.Logger.Warn("reclaiming space failed", "directory", s.Directory(), "error", err)
+			}
+		})
 	})
 }
 

@@ -1,14 +1,18 @@
 package operations_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,14 +28,18 @@ import (
 
 var (
 	cycleCount = flag.Int("cycles", 2, "sales in TestSalesLeaveNothingBehind")
-	// Caches and the log fill during the first sales, and then the space of a deleted sale takes minutes to return.
-	warmUpCount = flag.Int("warm-up-cycles", 0, "sales before the first reading of the resources; without any, they are not compared")
-	settleDelay = flag.Duration("settle", 0, "idle time before each reading")
+	// The caches, the log's spare segment and the system shard's history of splits and events fill during the first sales.
+	warmUpCount = flag.Int("warm-up-cycles", 1, "sales before the first reading of the resources")
+	// A log in use grows to its limit whatever the shards do, and keeps its newest entries in memory.
+	settleDelay = flag.Duration("settle", 0, "idle time before each reading; with 3m, in which a node releases its log, memory and disks are compared too")
+	cacheSize   = flag.String("cache-size", "1MiB", "of each node in TestSalesLeaveNothingBehind; larger caches take longer to fill")
 )
 
 const (
 	saleSectionCount, saleSeatCount = 32, 3200
-	saleBuyerCount                  = 64
+	// maxTableCount is twice the number from which a store combines small tables.
+	maxTableCount  = 8
+	saleBuyerCount = 64
 )
 
 // sellSeats holds each seat once. A lost or repeated hold shows in its version.
@@ -106,39 +114,76 @@ func (c testCluster) runSale(kv *client.Client, event int) {
 	require.Empty(c.t, c.mustRun("scan", "--prefix", prefix))
 }
 
-// measureResources reads the first node's memory and descriptors, because a restart would hide a leak, and all nodes' disks.
-func (c testCluster) measureResources() map[string]float64 {
-	time.Sleep(*settleDelay)
-	usage := map[string]float64{"shards": float64(len(c.listShards()))}
-	for range 2 { // The second collection empties the pools. Resident memory would show the collector's pacing instead.
-		harness.FetchURL(c.t, "http://"+c.HTTPAddress(0)+"/debug/pprof/heap?gc=1", nil)
-	}
-	_, metrics := harness.FetchURL(c.t, "http://"+c.HTTPAddress(0)+"/metrics", nil)
-	for _, match := range regexp.MustCompile(`(?m)^(go_memstats_heap_alloc_bytes|process_open_fds) (.*)$`).FindAllStringSubmatch(metrics, -1) {
-		usage[match[1]], _ = strconv.ParseFloat(match[2], 64)
-	}
-	c.t.Log(regexp.MustCompile(`(?m)^process_resident_memory_bytes .*$`).FindString(metrics))
+// resourceUsage maps the name of a resource to its amount.
+type resourceUsage map[string]int64
+
+func (c testCluster) readNumber(index int, path, prefix string) int64 {
+	_, text := harness.FetchURL(c.t, "http://"+c.HTTPAddress(index)+path, nil)
+	match := regexp.MustCompile(`(?m)^` + prefix + `(.*)$`).FindStringSubmatch(text)
+	require.NotNil(c.t, match, "%s has no line that starts with %q", path, prefix)
+	number, err := strconv.ParseFloat(match[1], 64)
+	require.NoError(c.t, err)
+	return int64(number)
+}
+
+// measureResources sums over all nodes, because replicas move. Memory is that of the first node, which no restart has emptied.
+func (c testCluster) measureResources() resourceUsage {
+	usage := resourceUsage{"shards": int64(len(c.listShards()))}
 	for index := range c.Endpoints() {
+		usage["descriptors"] += c.readNumber(index, "/metrics", "process_open_fds ")
 		layout := catalog.Layout(c.NodeDirectory(index))
+		stores, err := os.ReadDir(layout.Stores())
+		require.NoError(c.t, err)
+		usage["stores"] += int64(len(stores))
+		for _, store := range stores {
+			tables, _ := filepath.Glob(filepath.Join(layout.Store(store.Name()), "*.sst")) // fails only for a malformed pattern
+			usage["max_tables"] = max(usage["max_tables"], int64(len(tables)))
+		}
 		for name, directory := range map[string]string{"store_bytes": layout.Stores(), "disk_bytes": string(layout)} {
-			_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error { // Files disappear meanwhile.
-				if err == nil {
-					usage[name] += float64(info.Size())
-				}
-				return nil
-			})
+			usage[name] += measureAllocatedBytes(directory)
 		}
 	}
-	c.t.Logf("resources: %v", usage)
+	for range 2 { // The second collection empties the pools.
+		usage["heap_bytes"] = c.readNumber(0, "/debug/pprof/heap?gc=1&debug=1", "# HeapAlloc = ")
+	}
+	usage["resident_bytes"] = c.readNumber(0, "/metrics", "process_resident_memory_bytes ")
+	return usage
+}
+
+// measureAllocatedBytes counts the hard links of a file once.
+func measureAllocatedBytes(directory string) (byteCount int64) {
+	isCounted := map[uint64]bool{}
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error { // Files disappear meanwhile.
+		if err == nil {
+			if stat := info.Sys().(*syscall.Stat_t); !isCounted[stat.Ino] {
+				isCounted[stat.Ino], byteCount = true, byteCount+512*stat.Blocks
+			}
+		}
+		return nil
+	})
+	return byteCount
+}
+
+// settleResources waits until the parents are deleted, and then for -settle. With -artifacts, it keeps a heap profile.
+func (c testCluster) settleResources(saleCount int) (usage resourceUsage) {
+	time.Sleep(*settleDelay)
+	waitUntil(c.t, "each shard and the system shard have only their three stores", func() bool {
+		usage = c.measureResources()
+		return usage["stores"] == 3*(usage["shards"]+1)
+	})
+	c.t.Logf("after %d sales: %v", saleCount, usage)
+	_, profile := harness.FetchURL(c.t, "http://"+c.HTTPAddress(0)+"/debug/pprof/heap", nil)
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.t.ArtifactDir(), fmt.Sprint("heap-", saleCount)), []byte(profile), 0o600))
 	return usage
 }
 
 func TestSalesLeaveNothingBehind(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Options{NodeCount: 4, SplitKeys: [][]byte{[]byte("m")}})
+	splitKeys := bytes.Fields([]byte("m n o p q r s t u v w"))
+	cluster := startCluster(t, localcluster.Options{NodeCount: 4, SplitKeys: splitKeys, NodeArguments: []string{"--cache-size", *cacheSize}})
 	seats, kv := cluster.loadSeats(2000), cluster.newClient()
-	// The load ends before each reading, because a log that is in use grows to 2.5 GiB whatever the shards do.
-	runSales := func(firstEvent, count int) map[string]float64 {
+	firstBoundaries := cluster.listBoundaries()
+	runSales := func(firstEvent, count int) resourceUsage {
 		for _, key := range counterKeys {
 			require.NoError(t, kv.Delete(harness.NewContext(t), key))
 		}
@@ -146,18 +191,30 @@ func TestSalesLeaveNothingBehind(t *testing.T) {
 		for event := firstEvent; event < firstEvent+count; event++ {
 			start := time.Now()
 			cluster.runSale(kv, event)
-			require.Equal(t, []string{"", "m"}, cluster.listBoundaries())
+			require.Equal(t, firstBoundaries, cluster.listBoundaries())
 			t.Logf("sale %d took %v", event, time.Since(start))
 		}
 		load.stop()
-		return cluster.measureResources()
+		return cluster.settleResources(firstEvent + count)
 	}
-	var first map[string]float64
-	if *warmUpCount > 0 {
-		first = runSales(0, *warmUpCount)
+	compared := []string{"shards", "descriptors"}
+	if *settleDelay > 0 {
+		compared = append(compared, "heap_bytes", "store_bytes", "disk_bytes")
 	}
-	for name, value := range runSales(*warmUpCount, *cycleCount) {
-		assert.True(t, first == nil || value <= 1.1*first[name], "%s grew from %.0f to %.0f", name, first[name], value)
+	first := runSales(0, *warmUpCount)
+	last := runSales(*warmUpCount, *cycleCount)
+	// Small tables are combined in the background.
+	hasGrown := func(name string) bool { return 10*last[name] > 11*first[name] }
+	for deadline := time.Now().Add(harness.Timeout); time.Now().Before(deadline); last = cluster.measureResources() {
+		if !slices.ContainsFunc(compared, hasGrown) && last["max_tables"] <= maxTableCount {
+			break
+		}
+		time.Sleep(time.Second)
 	}
+	t.Logf("at the end: %v", last)
+	for _, name := range compared {
+		assert.False(t, hasGrown(name), "%s grew from %d to %d", name, first[name], last[name])
+	}
+	assert.LessOrEqual(t, last["max_tables"], int64(maxTableCount))
 	cluster.requireSeats(seats)
 }

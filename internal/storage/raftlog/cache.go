@@ -1,5 +1,7 @@
 package raftlog
 
+import "github.com/finchline/splitkv/internal/base/ids"
+
 // entryCache bounds the entries that groups keep in memory after their sync.
 // Only the writer's task uses it.
 type entryCache struct {
@@ -41,6 +43,23 @@ func (c *entryCache) removeOldestRun() {
 	}
 	oldest.evictFromCache()
 	c.usedBytes -= oldest.byteCount
+}
+
+// dropTruncatedRuns removes the oldest runs while their groups no longer have them. They would keep deleted groups in memory.
+func (c *entryCache) dropTruncatedRuns() {
+	count := 0
+	for ; count < len(c.runs) && c.runs[count].isTruncated(); count++ {
+		c.usedBytes -= c.runs[count].byteCount
+	}
+	if c.runs = c.runs[count:]; count > len(c.runs) {
+		c.runs = append([]cachedRun(nil), c.runs...)
+	}
+}
+
+func (r entryRun) isTruncated() bool {
+	owner := r.lockOwner()
+	defer owner.mu.Unlock()
+	return r.firstIndex+ids.Index(r.count) <= owner.lastPackedIndex()+1 || r.firstIndex > owner.lastIndex()
 }
 
 // SetPinned makes the cache evict the entries of other groups first. One group's entries
