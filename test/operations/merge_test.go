@@ -1,11 +1,14 @@
 package operations_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
@@ -64,4 +67,35 @@ func TestBackupsOfEitherKindPassThroughMerges(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.ErrorContains(t, err, "expected a partition boundary")
+}
+
+// Placement changes one shard after another, so neighbors have different numbers of replicas for a while.
+func TestMergeWaitsForChangeOfReplicaCount(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{NodeCount: 5, SplitKeys: [][]byte{[]byte("m")}})
+	seats, load := cluster.loadSeats(2000), cluster.startLoad()
+	waitForReplicaCounts := func(expected ...int) {
+		waitUntil(t, fmt.Sprint("the shards have ", expected, " replicas"), func() bool {
+			return slices.EqualFunc(cluster.listShards(), expected, func(shard *pb.ShardStatus, count int) bool {
+				return !shard.Moving && len(shard.Replicas) == count
+			})
+		})
+	}
+	cluster.mustRun("cluster", "set-replicas", "5", "--prefix", "seat/")
+	waitForReplicaCounts(3, 5)
+	cluster.mustRun("cluster", "freeze")
+	cluster.mustRun("cluster", "set-replicas", "5")
+	_, err := cluster.Admin().MergeShards(harness.NewContext(t), &pb.MergeShardsRequest{ShardId: cluster.listShards()[1].Route.Shard.Id})
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+	cluster.mustRun("cluster", "unfreeze")
+	cluster.mustRun("shard", "merge", "--start", "m")
+	waitForReplicaCounts(5)
+
+	cluster.mustRun("shard", "prepare", "--prefix", "seat/e42/", "--parts", "6")
+	cluster.mustRun("cluster", "set-replicas", "3")
+	cluster.mustRun("cluster", "set-replicas", "3", "--prefix", "seat/")
+	cluster.mustRun("shard", "merge", "--prefix", "seat/e42/")
+	waitForReplicaCounts(3)
+	load.stop()
+	cluster.requireSeats(seats)
 }

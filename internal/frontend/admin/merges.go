@@ -43,9 +43,15 @@ func (s *Service) MergeShards(ctx context.Context, request *pb.MergeShardsReques
 		return &pb.MergeShardsResponse{MovingShard: left}, nil
 	case right.Moving:
 		return &pb.MergeShardsResponse{MovingShard: right}, nil
+	case len(left.Route.Shard.Replicas) != len(right.Route.Shard.Replicas): // checkMerge has found them set to the same number.
+		return nil, status.Errorf(codes.Unavailable, "shard %d has %d replicas, but shard %d has %d, until automation has changed that",
+			left.Route.Shard.Id, len(left.Route.Shard.Replicas), right.Route.Shard.Id, len(right.Route.Shard.Replicas))
 	case to != 0:
 		s.node.Load().Directory().PinShard(target.Route.Shard.ShardID())
 		moving, err := s.MoveShard(ctx, &pb.MoveShardRequest{ShardId: moved.Route.Shard.Id, FromNodeId: uint64(from), ToNodeId: uint64(to)})
+		if status.Code(err) == codes.FailedPrecondition && s.hasChanged(ctx, moved.Route.Shard) { // Placement has begun a move first.
+			err = status.Error(codes.Unavailable, status.Convert(err).Message())
+		}
 		return &pb.MergeShardsResponse{MovingShard: moving}, err
 	}
 	result, err := s.execute(ctx, &peerpb.Command{
@@ -59,6 +65,11 @@ func (s *Service) MergeShards(ctx context.Context, request *pb.MergeShardsReques
 	}
 	s.splits.put(result.Split.Split)
 	return &pb.MergeShardsResponse{Merge: result.Split.Split}, nil
+}
+
+func (s *Service) hasChanged(ctx context.Context, shard *pb.Shard) bool {
+	current, err := s.getStatus(ctx, shard.ShardID())
+	return err != nil || current.Moving || current.Route.Shard.Generation != shard.Generation
 }
 
 func (s *Service) getMergeParents(ctx context.Context, request *pb.MergeShardsRequest) (left, right *pb.ShardStatus, err error) {

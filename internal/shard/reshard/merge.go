@@ -43,15 +43,13 @@ func CheckMerge(left, right *pb.Shard, leftRecord, rightRecord *pb.Split) error 
 	return nil
 }
 
-// CheckMergeable returns why no move would let left and right merge.
+// CheckMergeable returns why no change of members would let left and right merge.
 func CheckMergeable(left, right *pb.Shard) error {
 	switch {
 	case left.ShardID() == ids.SystemShard || right.ShardID() == ids.SystemShard:
 		return errors.New("the system shard cannot merge")
 	case len(left.End) == 0 || !bytes.Equal(left.End, right.Start):
 		return fmt.Errorf("shard %d has %v, and shard %d has %v, which does not follow it", left.Id, left.Range(), right.Id, right.Range())
-	case !left.IsMoving() && !right.IsMoving() && len(left.Replicas) != len(right.Replicas):
-		return fmt.Errorf("shard %d has %d replicas, but shard %d has %d", left.Id, len(left.Replicas), right.Id, len(right.Replicas))
 	}
 	return nil
 }
