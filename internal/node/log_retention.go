@@ -31,13 +31,19 @@ type logTruncator struct {
 	// The log had written logGrowthBytes at logGrowthTime.
 	logGrowthBytes uint64
 	logGrowthTime  time.Duration
+	// hasReleasedMemory is set once in each idle period.
+	hasReleasedMemory bool
 }
 
-// isLogIdle reports whether the log has stopped growing, and takes more space than the stores.
+// isLogIdle reports whether the log has stopped growing, and takes more space than the stores. One that has stopped also releases its memory.
 func (t *logTruncator) isLogIdle() bool {
 	now, writtenBytes := t.node.shared.Runtime.Elapsed(), t.node.shared.Log.Stats().WrittenBytes
 	if writtenBytes-t.logGrowthBytes > minIdleLogBytes/4 {
-		t.logGrowthBytes, t.logGrowthTime = writtenBytes, now
+		t.logGrowthBytes, t.logGrowthTime, t.hasReleasedMemory = writtenBytes, now, false
+	}
+	if now-t.logGrowthTime >= idleLogTimeout && !t.hasReleasedMemory {
+		t.hasReleasedMemory = true
+		t.node.shared.Log.ReleaseMemory()
 	}
 	excessBytes := t.node.shared.Log.DiskBytes() - minIdleLogBytes
 	if excessBytes < 0 || now-t.logGrowthTime < idleLogTimeout {

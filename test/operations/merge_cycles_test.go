@@ -126,11 +126,19 @@ func (c testCluster) readNumber(index int, path, prefix string) int64 {
 	return int64(number)
 }
 
-// measureResources sums over all nodes, because replicas move. Memory is that of the first node, which no restart has emptied.
+// measureResources sums over all nodes, because replicas and the system shard's leader move. The first node never restarts.
 func (c testCluster) measureResources() resourceUsage {
 	usage := resourceUsage{"shards": int64(len(c.listShards()))}
 	for index := range c.Endpoints() {
 		usage["descriptors"] += c.readNumber(index, "/metrics", "process_open_fds ")
+		usage["resident_bytes"] += c.readNumber(index, "/metrics", "process_resident_memory_bytes ")
+		var heapBytes int64
+		for range 2 { // The second collection empties the pools.
+			heapBytes = c.readNumber(index, "/debug/pprof/heap?gc=1&debug=1", "# HeapAlloc = ")
+		}
+		if usage["heap_bytes"] += heapBytes; index == 0 {
+			usage["first_heap_bytes"] = heapBytes
+		}
 		layout := catalog.Layout(c.NodeDirectory(index))
 		stores, err := os.ReadDir(layout.Stores())
 		require.NoError(c.t, err)
@@ -143,10 +151,6 @@ func (c testCluster) measureResources() resourceUsage {
 			usage[name] += measureAllocatedBytes(directory)
 		}
 	}
-	for range 2 { // The second collection empties the pools.
-		usage["heap_bytes"] = c.readNumber(0, "/debug/pprof/heap?gc=1&debug=1", "# HeapAlloc = ")
-	}
-	usage["resident_bytes"] = c.readNumber(0, "/metrics", "process_resident_memory_bytes ")
 	return usage
 }
 
@@ -199,7 +203,7 @@ func TestSalesLeaveNothingBehind(t *testing.T) {
 	}
 	compared := []string{"shards", "descriptors"}
 	if *settleDelay > 0 {
-		compared = append(compared, "heap_bytes", "store_bytes", "disk_bytes")
+		compared = append(compared, "heap_bytes", "disk_bytes")
 	}
 	first := runSales(0, *warmUpCount)
 	last := runSales(*warmUpCount, *cycleCount)

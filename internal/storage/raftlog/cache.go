@@ -1,6 +1,6 @@
 package raftlog
 
-import "github.com/finchline/splitkv/internal/base/ids"
+import "slices"
 
 // entryCache bounds the entries that groups keep in memory after their sync.
 // Only the writer's task uses it.
@@ -45,21 +45,18 @@ func (c *entryCache) removeOldestRun() {
 	c.usedBytes -= oldest.byteCount
 }
 
-// dropTruncatedRuns removes the oldest runs while their groups no longer have them. They would keep deleted groups in memory.
-func (c *entryCache) dropTruncatedRuns() {
-	count := 0
-	for ; count < len(c.runs) && c.runs[count].isTruncated(); count++ {
-		c.usedBytes -= c.runs[count].byteCount
-	}
-	if c.runs = c.runs[count:]; count > len(c.runs) {
-		c.runs = append([]cachedRun(nil), c.runs...)
-	}
-}
-
-func (r entryRun) isTruncated() bool {
-	owner := r.lockOwner()
-	defer owner.mu.Unlock()
-	return r.firstIndex+ids.Index(r.count) <= owner.lastPackedIndex()+1 || r.firstIndex > owner.lastIndex()
+// ReleaseMemory empties the cache, whose runs also keep deleted groups in memory, and drops the buffer of the largest batch so far.
+func (l *Log) ReleaseMemory() {
+	w := l.writer
+	w.queue.Post(func() {
+		for _, run := range slices.Concat(w.cache.pinnedRuns, w.cache.runs) {
+			run.evictFromCache()
+		}
+		w.cache = entryCache{limitBytes: w.cache.limitBytes}
+		if len(w.records) == 0 { // Otherwise a batch awaits the retry of its write.
+			w.buffer, w.extents, w.records = nil, nil, nil
+		}
+	})
 }
 
 // SetPinned makes the cache evict the entries of other groups first. One group's entries

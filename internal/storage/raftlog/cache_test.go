@@ -33,3 +33,21 @@ func TestPinnedGroupIsEvictedLastAndWithinTheLimit(t *testing.T) {
 	fillCache()
 	require.True(t, pinned.IsEvicted(40))
 }
+
+func TestReleasedEntriesAreReadFromDisk(t *testing.T) {
+	h := newHarness(t, 0).openLog()
+	h.appendEntries(1, 3, 500)
+	h.log.ReleaseMemory()
+	h.appendEntries(1, 1, 500)
+	require.True(t, h.log.Group(1).IsEvicted(3))
+	require.False(t, h.log.Group(1).IsEvicted(4))
+	require.Len(t, h.readAllEntries(1), 4)
+}
+
+func TestDeletedGroupLeavesMemory(t *testing.T) {
+	h := newHarness(t, 0).openLog()
+	h.appendEntries(1, 3, 500)
+	h.log.Append(nil, Write{Shard: 1, Clear: true, DeleteMetadata: true})
+	h.appendEntries(2, 1, 500)
+	require.Len(t, h.log.listGroups(), 1)
+}
