@@ -21,6 +21,7 @@ func TestMergedStoreHasTheRowsOfBothParents(t *testing.T) {
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, BlockCacheBytes: 1 << 20, RowCacheBytes: 64 << 10})
 	defer engine.Close()
+	engine.ScheduleCompactions(1 << 40)
 	log, applied := storagetest.Log(7), ids.Index(0)
 	applyAndFlush := func(store *storage.Store, r keys.Range, flushCount int) (index ids.Index) {
 		for index = applied; flushCount > 0; flushCount-- {
@@ -54,6 +55,14 @@ func TestMergedStoreHasTheRowsOfBothParents(t *testing.T) {
 			parent.ResumeCompactions()
 			// In odd cycles the parents still share the files of their split.
 			last = applyAndFlush(parent, r, 1+5*(1-cycle%2))
+			// The last rows are in memory, or in a running flush, while small tables are combined.
+			for range 3 {
+				last++
+				log.Apply(t, parent, last, r)
+			}
+			if parent.CollectGarbage(func() {}); cycle%3 == 0 {
+				parent.Seal(formatState(last))
+			}
 			sources = append(sources, storage.MergeSource{Store: parent, Spans: r.Spans()})
 		}
 		storagetest.WaitForCallback(whole.Close)
@@ -65,6 +74,7 @@ func TestMergedStoreHasTheRowsOfBothParents(t *testing.T) {
 			storagetest.WaitForCallback(source.Store.Close)
 		}
 		log.RequireStore(t, whole, applied, keys.Range{})
+		whole.CollectGarbage(func() {})
 
 		storagetest.WaitForCallback(whole.Close)
 		require.NoError(t, engine.VerifyDirectory(directory, func() bool { return false }))
