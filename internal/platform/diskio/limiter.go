@@ -14,6 +14,10 @@ const (
 	pieceDuration = 4 * time.Millisecond
 	minPieceBytes = 64 << 10
 	maxPieceBytes = 512 << 10
+	// Each batch of the log waits for the pieces of every file that is being written. So beside a log of
+	// busyBytesPerSecond, a piece has busyPieceBytes, and grows to maxPieceBytes only with the urgency.
+	busyBytesPerSecond = 48 << 20
+	busyPieceBytes     = 128 << 10
 	// A piece is booked bookingDuration at a time, so that the log waits behind no more.
 	bookingDuration = time.Millisecond
 	// burstDuration is the budget that an idle disk saves. It absorbs timer overshoot.
@@ -160,6 +164,13 @@ func (l *limiter) queuePiece(byteCount int) (shouldWait bool) {
 func (l *limiter) getPieceBytes() int {
 	l.lockAndAdvance()
 	defer l.mu.Unlock()
+	if e := &l.bandwidth; e.foregroundRate >= busyBytesPerSecond {
+		return min(l.getPacedPieceBytesLocked(), busyPieceBytes+int(e.urgency*(maxPieceBytes-busyPieceBytes))/minPieceBytes*minPieceBytes)
+	}
+	return l.getPacedPieceBytesLocked()
+}
+
+func (l *limiter) getPacedPieceBytesLocked() int {
 	if rate := l.bandwidth.rate; rate > 0 {
 		// A rate far below the peak suggests a cap of operations, of which smaller pieces would save none.
 		rate = max(rate, urgentPeakShare*l.bandwidth.peakRate)
@@ -172,13 +183,12 @@ func (l *limiter) getPieceBytes() int {
 // it is large: each piece leaves the disk idle for a moment, and on a saturated core also costs its task a turn.
 func (l *limiter) getLargePieceBytes() int {
 	const pacedPieceCount, unpacedPieceCount = 2, 8
-	pieceBytes := l.getPieceBytes()
-	l.mu.Lock()
+	l.lockAndAdvance()
 	defer l.mu.Unlock()
 	if l.bandwidth.rate > 0 {
-		return pacedPieceCount * pieceBytes
+		return pacedPieceCount * l.getPacedPieceBytesLocked()
 	}
-	return unpacedPieceCount * pieceBytes
+	return unpacedPieceCount * l.getPacedPieceBytesLocked()
 }
 
 func (l *limiter) yieldDisk() {

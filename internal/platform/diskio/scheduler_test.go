@@ -129,3 +129,20 @@ func TestOnlyUrgentWritesBesideADeepQueueSendSeveralPieces(t *testing.T) {
 		require.Equal(t, test.expectedCount, pieceCount, name)
 	}
 }
+
+func TestPiecesAreSmallBesideBusyLogUntilUrgent(t *testing.T) {
+	for name, test := range map[string]struct {
+		bandwidth     bandwidthEstimator
+		expectedBytes int
+	}{
+		"quiet log":   {bandwidthEstimator{foregroundRate: busyBytesPerSecond / 2}, maxPieceBytes},
+		"busy log":    {bandwidthEstimator{foregroundRate: busyBytesPerSecond}, busyPieceBytes},
+		"half urgent": {bandwidthEstimator{foregroundRate: busyBytesPerSecond, urgency: 0.5}, 320 << 10},
+		"urgent":      {bandwidthEstimator{foregroundRate: busyBytesPerSecond, urgency: 1}, maxPieceBytes},
+		"paced":       {bandwidthEstimator{foregroundRate: busyBytesPerSecond, urgency: 1, rate: 64 << 20}, 256 << 10},
+	} {
+		// The start is in the future, so that no interval ends and replaces foregroundRate.
+		l := &limiter{bandwidth: test.bandwidth, start: time.Now().Add(time.Hour)}
+		require.Equal(t, test.expectedBytes, l.getPieceBytes(), name)
+	}
+}
