@@ -20,6 +20,8 @@ The commit and its parent ran alternately, with one core for each node and data 
 | Before | 144 | 122 | 138 | 103 | 149 | 174 | 159 | 215 | 150 |
 | After | 108 | 134 | 134 | 143 | 117 | 170 | 148 | 208 | 145 |
 
+Five later runs each, with the stages and without them, took 17.1 us of CPU a write in both cases. So their cost is not measurable.
+
 Not built: sampling a few calls of each entry, which miscounts mixed operations; and returning the stages to the gateway, which changes the forward's format and its plain responses. A gateway lists a slow forward as a row of its own instead.
 
 **The slow log** keeps the slowest of each 10 s. A ring of the latest would lose the start of an overload within a second, and a threshold would need tuning.
