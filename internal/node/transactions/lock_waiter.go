@@ -109,7 +109,8 @@ func getPrepareKey(prepare *pb.TxnRequest) holderKey {
 func (c *Call) getByteCount() int { return c.Request.EstimateBytes() + admission.RequestOverheadBytes }
 
 func (w *LockWaiter) addCall(call Call) *waitingCall {
-	c := &waitingCall{Call: call, order: call.Request.Order, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED, isCanceled: !w.account.HasRoom(0)}
+	c := &waitingCall{Call: call, order: call.Request.Order, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED}
+	c.isCanceled = !w.account.HasRoom(0) && !call.Request.Kind().BypassesAdmission // A release frees the memory of its waiters.
 	c.priority = cmp.Or(call.getAttempt().GetPriorityMicros(), int64(w.sender.GetClusterTime()))
 	c.cancelTimer = w.sender.postAfter(call.Deadline.GetExpiry()-w.sender.Runtime.Elapsed(), func() { w.cancelCall(c) })
 	if w.account.Add(c.getByteCount()); isPrepare(call.Request) {
