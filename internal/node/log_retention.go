@@ -15,6 +15,8 @@ const (
 	// A log of over minIdleLogBytes is idle if it takes idleLogTimeout to write a quarter of that.
 	minIdleLogBytes = 64 << 20
 	idleLogTimeout  = 2 * time.Minute
+	// An idle log releases its memory repeatedly, because its truncation may first rewrite entries.
+	idleMemoryReleaseInterval = 30 * time.Second
 	// Entries are rewritten only if the log is minLogRewriteGain times their size, which bounds the copies' share of all writes.
 	minLogRewriteGain = 4
 	// A rewrite holds its entries twice, in the part of the memory budget that has no pool.
@@ -29,20 +31,19 @@ const (
 type logTruncator struct {
 	node *Node
 	// The log had written logGrowthBytes at logGrowthTime.
-	logGrowthBytes uint64
-	logGrowthTime  time.Duration
-	// hasReleasedMemory is set once in each idle period.
-	hasReleasedMemory bool
+	logGrowthBytes    uint64
+	logGrowthTime     time.Duration
+	memoryReleaseTime time.Duration
 }
 
 // isLogIdle reports whether the log has stopped growing, and takes more space than the stores. One that has stopped also releases its memory.
 func (t *logTruncator) isLogIdle() bool {
 	now, writtenBytes := t.node.shared.Runtime.Elapsed(), t.node.shared.Log.Stats().WrittenBytes
 	if writtenBytes-t.logGrowthBytes > minIdleLogBytes/4 {
-		t.logGrowthBytes, t.logGrowthTime, t.hasReleasedMemory = writtenBytes, now, false
+		t.logGrowthBytes, t.logGrowthTime = writtenBytes, now
 	}
-	if now-t.logGrowthTime >= idleLogTimeout && !t.hasReleasedMemory {
-		t.hasReleasedMemory = true
+	if now-t.logGrowthTime >= idleLogTimeout && now-t.memoryReleaseTime >= idleMemoryReleaseInterval {
+		t.memoryReleaseTime = now
 		t.node.shared.Log.ReleaseMemory()
 	}
 	excessBytes := t.node.shared.Log.DiskBytes() - minIdleLogBytes
