@@ -18,7 +18,7 @@ That extra generation could collide with a change of members queued behind the a
 
 ## The child
 
-A split's children are *pending*: they start from memory, and a restart rebuilds them from one parent. With two parents, each rule of reinstatement, retirement and space would need a second case. So the parents flush, and the child is created like a snapshot, durable first. That adds a flush and about 20 syncs to the pause. A replica flushes until under 8 MiB is left before it reports ready.
+A split's children are *pending*: they start from memory, and a restart rebuilds them from one parent. With two parents, each rule of reinstatement, retirement and space would need a second case. So the child is created like a snapshot, durable first. At first the parents flushed, and the build made its syncs in turn; [both have changed](#a-stop-beside-a-slow-disk). A replica flushes until under 8 MiB is left before it reports ready.
 
 Pebble cannot ingest another database's tables, but snapshots already write a `MANIFEST` by hand. Disjoint keys let each table keep its level and sequence numbers. A compacted table can span the records and the idempotency rows, and so overlap the other parent's; it becomes two virtual tables with loose bounds. Two link cuts with `Excise` would do that too, for 30 more syncs and reads that can fail silently. The first version of the test never produced such a table, and passed with the clipping removed; it now forces a compaction.
 
@@ -69,11 +69,11 @@ Not tried: deleting a tombstone once no message for it can arrive, and compactin
 
 ## A stop beside a slow disk
 
-MERGE-2 is open. In a rolling restart on disks of 30 MB/s, one merge paused writes for 3.0 s. A node got SIGTERM 31 ms before the cutover, so the child's majority needed the node that had just restarted. That one froze both parents within 2 ms, and created the child 3.07 s later. It had just reported log syncs of 101 ms.
+MERGE-2: in a rolling restart on disks of 30 MB/s, one merge paused writes for 3.0 s. A node got SIGTERM 31 ms before the cutover, so the child's majority needed the node that had just restarted. That one froze both parents within 2 ms, and created the child 3.07 s later. It had just reported log syncs of 101 ms.
 
-Its disk was busy with obsolete work. A snapshot had given it the left parent, but it went on replaying and merging that shard's ancestors, and built two of them during the pause. `caught_up` asks only about the shards that have routes, so it does not see that work.
+Its disk was busy with obsolete work. A snapshot had given it the left parent, but it went on replaying and merging that shard's ancestors, and built two of them during the pause. `caught_up` asked only about the shards that have routes, so it did not see that work.
 
-The simulation needs no backlog, only the slow syncs. A build has 16, and the log's syncs for the catalog and the election follow. The longest write, with one seed, and without a delay of the parents' flushes:
+The simulation needs no backlog, only the slow syncs. A build had 16, and the log's syncs for the catalog and the election followed. The longest write, with one seed, and without a delay of the parents' flushes:
 
 | One node's syncs | No stop | Another stops 2 s before the merge | At its begin entry | At its commit entry |
 |---|---|---|---|---|
@@ -81,13 +81,36 @@ The simulation needs no backlog, only the slow syncs. A build has 16, and the lo
 | 100 ms | 13 ms | 2.4 s | 2.4 s | 3.7 s |
 | 160 ms | 17 ms | 4.3 s | 3.8 s | 3.5 s |
 
-The first guess was that the stopping node must not count as ready. It does count, but that is not the cause: the pause exceeds 2 s even if the node has stopped long before, because the slow replica reports ready too. `TestKnownBugStopAtMergeBesideSlowDiskPausesWrites` shows the stop at the commit entry.
+The first guess was that the stopping node must not count as ready. It does count, but that is not the cause: the pause exceeds 2 s even if the node has stopped long before, because the slow replica reports ready too.
 
-Not tried:
+The fix removes serial syncs. Until its record, the child's directory is garbage after a crash, so the order of its syncs protects nothing.
 
-- Counting only replicas with fast syncs as ready. A merge would then abort, but a stop just after the commit entry would still pause writes.
-- Dropping a replica whose keys a local descendant covers, or making `caught_up` wait for it. The first changes the rules of retirement; neither helps a disk that is slow for another reason.
-- Fewer serial syncs in the build, which would shorten every case.
+| Step | Longest write in the simulation, at 100 ms | At 160 ms |
+|---|---|---|
+| The child copies the parents' memory tables, so they need no flush. Its syncs are omitted, and then all 12 run at once | not recorded | 1.4 to 2.2 s |
+| Its first leader is appointed, like a split's. It starts only after its record is durable, so it cannot lead its first term twice | 0.73 to 1.06 s | 1.2 to 2.5 s |
+| Pebble's open no longer syncs the parent directory, which the last round covers | 0.63 to 1.02 s | 0.9 to 1.7 s |
+
+Each cell is 30 runs: a stop of a follower or the leader, at three moments. The 2.5 s were a leader that stepped down after 0.8 s, just before the slow node had the child. At 160 ms the rest is the log: two commits of the parents, the record, and the child's first entries, each of which may wait for a sync in progress. Starting the child before its record is durable would save one of them, and was not built.
+
+On real processes, one node was stopped, and `strace` delayed each sync of another by 100 ms. Without a merge, the longest write took 0.21 s.
+
+| Four merges in each of three alternating runs | Longest write, s |
+|---|---|
+| Before | 2.56 to 2.83, 2.32 to 2.63, 2.33 to 2.54 |
+| After | 0.79 to 0.93, 0.69 to 0.86, 0.68 to 0.78 |
+
+`TestMergeCycles -power-loss`, on ext4 images that drop unsynced writes, passed 403 merges and 15 reboots. Without the last round's file syncs, `TestCrashAtEachStepOfMerge` fails.
+
+A parent now keeps its memory tables until the child exists. One that holds over 16 MiB, as on a lagging node, still flushes, but nothing waits for that. `caught_up` also waits while the node replays a shard that has split or merged.
+
+Not built: counting only replicas with fast syncs as ready, because a stop just after the commit entry would still pause writes; and dropping a replica whose keys a local descendant covers, which changes the rules of retirement.
+
+## Full disks, and changes of the replica count
+
+`TestDisksFillDuringMerge` fills one, two or three disks at five steps. On real processes, a tmpfs shrank to 40 KB or 5 MB of free space for 6 s, while 17 shards merged. With one full disk the longest write took 0.09 to 0.38 s in nine rounds. With two or three, writes failed or waited until space returned, and the same command then finished. No node exited, and no write was lost or repeated. A first version filled the disks with `fallocate`, and showed a pause of 4.6 s with one; it did not wait for the previous round's slow `fallocate`, so two may have been full. That did not recur in 24 rounds of one disk alone.
+
+`set-replicas` during a merge needed nothing in the protocol. But `shard merge` gave up at once on neighbors with three and five replicas, even if both were set to five and placement was changing them. It now waits, as it does when placement begins a move just before its own.
 
 ## Bugs of other systems
 
