@@ -15,9 +15,9 @@ const (
 	maxCutDeferral = 1500 * time.Millisecond
 	// A follower has cores to spare below maxFollowerUtilization.
 	maxFollowerUtilization = 0.85
-	// Two leaders serve about one and a half times what one does, and more while they have a backlog.
+	// Two leaders serve about one and a half times what one does.
 	// A demand above maxDeferringDemandRatio times what is served needs the third at once.
-	maxDeferringDemandRatio = 1.75
+	maxDeferringDemandRatio = 1.5
 )
 
 // mayDeferCut holds if splitCoordinator.canDeferCut should decide when the replica cuts.
