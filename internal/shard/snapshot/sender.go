@@ -8,13 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/storage"
 )
 
-// On a saturated core, each job of a stream waits for a turn of the requests, about 25 ms. So the size of
-// the jobs sets the stream's share of the core. See journal/surge-timeline.md.
-const (
-	urgentRoundBytes = 16 << 20
-	urgentBatchCount = 3
-)
-
 type sender struct {
 	*Transfer
 	openStream Source
@@ -95,7 +88,7 @@ func (s *sender) continueStream() {
 	case hasMoreFiles && s.readCount >= s.pulledCount && chunkCount < s.writtenCount+maxWindowChunks+batchChunks:
 		s.prepareRound()
 	case s.readCount < min(s.pulledCount+batchChunks, chunkCount):
-		s.readBatches()
+		s.readBatch()
 	case !hasMoreFiles && s.readCount == chunkCount:
 		s.closeStream()
 	}
@@ -121,17 +114,9 @@ func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish fun
 func (s *sender) prepareRound() {
 	var files []storage.StreamedFile
 	var isLast bool
-	missingBytes := 1
-	if s.isUrgent() {
-		missingBytes = urgentRoundBytes
-	}
 	s.runStreamSteps(func() (isDone bool, err error) {
-		var prepared []storage.StreamedFile
-		prepared, isLast, err = s.stream.PrepareFiles()
-		for _, file := range prepared {
-			files, missingBytes = append(files, file), missingBytes-max(file.ByteCount, 1)
-		}
-		return isLast || missingBytes <= 0, err
+		files, isLast, err = s.stream.PrepareFiles()
+		return len(files) > 0, err
 	}, func() {
 		offer := s.offer.CloneVT()
 		offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, !isLast
@@ -143,18 +128,10 @@ func (s *sender) prepareRound() {
 	})
 }
 
-// readBatches reads one batch. For an urgent move it reads up to urgentBatchCount, as far as they have been pulled.
-func (s *sender) readBatches() {
-	batches := []*chunkBatch{s.planBatch(s.readCount)}
-	for next := s.readCount + batchChunks; s.isUrgent() && len(batches) < urgentBatchCount && next < s.pulledCount; next += batchChunks {
-		batches = append(batches, s.planBatch(next))
-	}
-	unread := batches
-	s.runStreamSteps(func() (isDone bool, err error) {
-		err, unread = unread[0].readChunks(s.stream), unread[1:]
-		return len(unread) == 0, err
-	}, func() {
-		s.batches, s.readCount = append(s.batches, batches...), batches[len(batches)-1].getEndIndex()
+func (s *sender) readBatch() {
+	batch := s.planBatch(s.readCount)
+	s.runStreamSteps(func() (bool, error) { return true, batch.readChunks(s.stream) }, func() {
+		s.batches, s.readCount = append(s.batches, batch), batch.getEndIndex()
 	})
 }
 
