@@ -151,6 +151,9 @@ func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 		if message.Chunk != nil {
 			message = &peerpb.SnapshotMessage{Chunk: cloneChunk(message.Chunk)}
 		}
+		if message.Offer != nil && t.isInTask.Load() { // The sender would take the receiver for dead, and start again.
+			t.send(&peerpb.SnapshotMessage{})
+		}
 		t.post(func() { t.receive(message) })
 	case message.End != nil:
 	case end != nil:

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -133,6 +135,37 @@ func TestPacedTransferQueuesLittleOnASlowLink(t *testing.T) {
 		return chunkDuration, false
 	})
 	require.Less(t, maxDelay, 2*repeatInterval)
+}
+
+// slowFS takes writeDuration for each write.
+type slowFS struct {
+	vfs.FS
+	process       *sim.Process
+	writeDuration time.Duration
+}
+
+type slowFile struct {
+	vfs.File
+	fs slowFS
+}
+
+func (s slowFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	return slowFile{file, s}, err
+}
+
+func (f slowFile) Write(data []byte) (int, error) {
+	f.fs.process.Sleep(f.fs.writeDuration)
+	return f.File.Write(data)
+}
+
+func TestTransferToASaturatedDiskDoesNotTimeOut(t *testing.T) {
+	f := newFixture(t, 1)
+	options := &f.receiver.options
+	options.FS = slowFS{options.FS, options.Runtime.(*sim.Process), 2 * maxSilentIntervals * repeatInterval}
+	f.send()
+	require.True(t, f.RunUntil(func() bool { return len(f.results) > 0 }, 10*time.Minute))
+	require.Equal(t, []error{nil}, f.results)
 }
 
 func TestLostWindowIsPulledAgainAtOnce(t *testing.T) {

@@ -20,6 +20,8 @@ type Transfer struct {
 	peer    ids.NodeID
 
 	byteCount, totalBytes, index atomic.Uint64
+	// isInTask is set while the queue runs a task, which on a receiver may wait seconds for a saturated disk.
+	isInTask atomic.Bool
 
 	// The queue owns the rest.
 	end   end
@@ -59,7 +61,9 @@ func (t *Transfer) isUrgent() bool {
 func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {
 		if !t.isFinished {
+			t.isInTask.Store(true)
 			task()
+			t.isInTask.Store(false)
 		}
 	})
 }
