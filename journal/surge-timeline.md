@@ -93,6 +93,8 @@ Each of those now has a rule, and a test in placement's model. None has run on t
 
 ### What remains
 
+[moves-from-saturated-nodes.md](moves-from-saturated-nodes.md) continues from here.
+
 - Other shards that have the hot shard's three voters cannot shed their leaders, and have a p99 of 100 to 270 ms while those cores are full.
 - A paced move from a full core takes 5 to 16 s, and cannot become urgent later.
 - At 150,000/s, each of nine leaders must move, at 2 to 4 s for each wave. Gateways then take 60 to 70% of every other core.

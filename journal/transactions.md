@@ -79,7 +79,9 @@ All runs are on tmpfs and reserved cores, and none had a violation. [docs/perfor
 
 **One shard serves 14,000 to 17,000 checkouts/s,** because its leader evaluates ten steps for each in order. At twice that load it never split: 9 s with three cores a node. The excess waited in the coordinators' windows, before any gateway had counted it, so the leader saw as many arrivals as it served. A queued transaction now counts as two steps for each part when it arrives, and as none when it starts. `TestShardReportsTheDemandOfQueuedTransactions` saw a third of the demand without that.
 
-It now splits 4.5 s after the surge begins (five cores a node, 26,000/s), of which 1.3 s find the unmet demand. The cause is then taken for the network, because a tick waits only 1 to 2 ms for the ordered step, below the 4 ms that mark it saturated: the windows keep the queue short. For the network, placement waits 3 s in case the leader is merely slow. That threshold was not lowered, since an idle step's 0.01 ms and a saturated one's 0.2 to 2.5 ms were seen in only one run, and a split is costly to undo. A measure of the step's busy time would tell them apart. With eight cores and 30,000/s, the backlog was still growing 10 s after the surge began, and 6,055 requests had failed. So a sale of checkouts should be [split beforehand](../docs/runbook.md).
+It now splits 4.5 s after the surge begins (five cores a node, 26,000/s), of which 1.3 s find the unmet demand. The cause is then taken for the network, because a tick waits only 1 to 2 ms for the ordered step, below the 4 ms that mark it saturated: the windows keep the queue short. For the network, placement waits 3 s in case the leader is merely slow. That threshold was not lowered, since an idle step's 0.01 ms and a saturated one's 0.2 to 2.5 ms were seen in only one run, and a split is costly to undo. A measure of the step's busy time would tell them apart. With eight cores and 30,000/s, the backlog was still growing 10 s after the surge began, and 6,055 requests had failed.
+
+**The queue now measures its busy time.** Demand that is unmet for two samples, while the step is 75% busy and cores are free, is the step's saturation. With four cores a node and 30,000/s, the step was 20 to 30% busy before the surge and 84% in it, and the split began after 0.4 s.
 
 **Links took 15% of the nodes' CPU,** a quarter of it in the ordered step. Each batch was sorted, although nearly all its links lay inside stored ones, and only raised versions. A binary search now absorbs those: `BenchmarkAddLinkOfScatteredKeys` went from 2.1, 1.9, 2.1 to 0.9, 0.9, 1.1 us. The table's B-trees are next, with 9% of the CPU in their searches, and 27% of the ordered step.
 
@@ -94,7 +96,6 @@ With two cores, the CPU limits both, so three shards gain nothing. etcd has one 
 
 ## What remains
 
-- A single shard that checkouts overload splits 3 s later than it could, as above.
 - While a home has no majority, its intents block their keys in other shards. That is inherent in two-phase commit.
 - A node that stops does not wait for its releases, so a rolling restart can delay a key by a second.
 - An abort takes about 250 bytes of the table for 11 s. Above 12,000 aborts/s in one shard, they would fill it. A coordinator that has heard the refusal could forget it at once.
