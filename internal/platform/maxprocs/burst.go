@@ -28,6 +28,12 @@ func CountRequests(count int) {
 	}
 }
 
+// CountEntryBytes is CountRequests for log entries, which are all that a follower sees of a surge.
+func CountEntryBytes(byteCount int) {
+	const bytesPerWrite = 256
+	CountRequests(byteCount / bytesPerWrite)
+}
+
 // requestCounter counts the requests of the present sample.
 type requestCounter struct {
 	count atomic.Int64
