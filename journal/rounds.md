@@ -242,10 +242,41 @@ A cutover's pause was 2 to 11 ms longer than 7502f6a's in three pairs, which is 
 
 The model holds if the leader logs the entry only after a follower has, and answers after its own sync. That trades the second round trip for a second serial sync. It was not built: it covers three voters only, an append that the network delays needs today's pings as a fallback, and it leaves out pipelined entries.
 
-## The resulting rules
+## The rules at that point
 
 An idle node serves a request at once. A busy one reads its Go clients every 2, 4, 8 or 16 ms: less often with more busy shards for each core. Below 2,750 requests/s, it takes the shortest interval that gathers six. That adds half the interval to the median latency. Rounds start at multiples of the interval on the wall clock, so nodes work at the same time; a wrong clock costs only CPU. A node is not paced while most of its callers wait for one response before their next request.
 
 A leader whose requests mostly come through gateways takes them twice a round, or once it has 128. No other step waits for a round. Frames, log syncs and time confirmations wait only for the shards that are still at work, at most 1 ms, so all shards share them.
 
 A node lowers `GOMAXPROCS` to what its load needs, so that a round's tasks wake no other threads. It takes all its cores again within about 40 ms of saturating those, and for each garbage collection. Setting the variable `GOMAXPROCS` turns this off.
+
+## The two regressions
+
+Three nodes on reserved cores of a busy machine, on tmpfs, with a log of each admission, entry and commit.
+
+**The cutover's pause** was 18 to 25 ms against 9 to 13. The cutover itself took 3 to 5 ms. But the benchmark reports the longest pause within 2 s of a split, and that had two other causes:
+
+- A child's new leader began pacing with a trial of four times its interval, so it read nothing for 16 ms. A trial now has the interval itself. The later checks of the rate find the blocking callers that it misses.
+- The children's first flush, 0.3 s later, ran on one processor for 12 to 20 ms. A large flush now lifts that limit.
+
+With the first fix alone, four pairs gave 20, 14, 16 and 14 ms against 27, 11, 12 and 8. A round of 4 ms stays part of every pause.
+
+**A quiet neighbor.** The earlier test could not show a regression: its neighbor was led by another node, and shared the saturated driver. In six pairs it was worse twice and better four times. With six quiet shards from a driver of their own, two of which share the one core of a leader that is offered 220,000 writes/s, the regression is plain. Go polls the network only once its run queue is empty, which took 15 ms: 5 for the event loop, and the rest for one slice of fetches and its entries. A hold needs five such polls. Credits had lengthened that slice from 0.3 to 2.5 ms.
+
+| | Quiet p99, ms | Hot shard, thousands/s |
+|---|---|---|
+| 7502f6a | 92, 141, 116, 118, 135 | 85 to 110 |
+| Slice of 2.5 ms | 185, 166, 182, 141, 178, 178, 211, 143 | 89 to 126 |
+| 1.2 ms, with the faster heap growth below | 200, 109, 126 | 84 to 122 |
+| 0.8 ms | 111, 115 | 94, 99 |
+| The loop yields between sockets | 319, 253, 261 | 123 to 143, with unknown writes |
+| The loop takes 16 sockets a turn instead of 64 | 254, 184 | 104, 110 |
+| The heap's goal grows 32 times as fast | 159, 231, 144 | 96 to 127 |
+
+The slice is now 1 ms. **Wrong guesses:** that the loop's turns of 7 to 12 ms were to blame. Shorter ones starve it, and the quiet request then waits in its socket. And that collections were, because the leader ran three times as many as 7502f6a's.
+
+## Blocking clients are read at once
+
+The earlier verdict on PACE-1 took the cost of a lone round as a reason to make blocking callers wait. But that is what they cost without rounds, and they are few. A node cannot tell them from light clients, since a caller's requests go to several nodes. So the client marks its batches, once 85% of its recent requests have followed a response at once, with under 16 in flight. The node adds that socket to the epoll instance on which its loop sleeps.
+
+One caller beside 16,000 other writes/s, on three nodes with rounds of 16 ms and shared cores, went from 57 writes/s at a median of 16 ms to 346 at 1.4. The first rule, a follow-up within 0.5 ms, missed the benchmark's own caller, which takes over 1 ms. A sole caller now has 2.5 ms. Several do not, because an open loop of 1,000/s would then pass for blocking.

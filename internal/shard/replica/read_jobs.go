@@ -40,7 +40,8 @@ const (
 	readTimeSlice = 300 * time.Microsecond
 	// Each yield lets every other shard run a small round. With readTimeSlice, those took a fifth of an overloaded
 	// leader's rate; without yields, its Raft messages were so late that its followers replaced it. See journal/credits.md.
-	fetchTimeSlice = 2500 * time.Microsecond
+	// Each step of another shard's write waits for one slice, and for the entries that it leads to.
+	fetchTimeSlice = time.Millisecond
 )
 
 // A job takes up to jobCallCounts reads, and serves up to stepCallCounts before another shard's turn.
