@@ -22,6 +22,10 @@ const (
 	// the node's own work is not what makes it slow.
 	fullUtilization   = 0.9
 	minOwnUtilization = 0.35
+	// The kernel's work on a node's packets and the hypervisor can leave it less than that. So minStarvedUtilization
+	// suffices after starvedSampleCount samples, by when a leader whose peers are faster has handed over.
+	minStarvedUtilization = 0.15
+	starvedSampleCount    = 3 * samplesPerSecond
 	// Below minContendedUtilization, tasks wait for the kernel or the hypervisor beside idle cores.
 	minContendedUtilization = 0.75
 	// maxStoragePressure is where a backlog of flushes or compactions starts to slow writes noticeably.
@@ -52,7 +56,7 @@ func LacksCores(coreUtilization float64, runQueueDelay time.Duration) bool {
 
 // NodeDetector finds the resource that a node's own work saturates.
 type NodeDetector struct {
-	cpu, disk history
+	cpu, starvation, disk history
 	// excessDiskWait is the recent mean of what the wait for a core does not explain of that for the disk.
 	excessDiskWait time.Duration
 }
@@ -61,6 +65,8 @@ type NodeDetector struct {
 func (d *NodeDetector) AddSample(r Resources) pb.Resource {
 	lacksCores := LacksCores(r.CoreUtilization, r.RunQueueDelay)
 	isCPUBound := d.cpu.addSample(lacksCores && r.CPUUtilization >= minOwnUtilization, samplesPerSecond)
+	isStarved := lacksCores && r.CoreUtilization >= fullUtilization && r.CPUUtilization >= minStarvedUtilization
+	isCPUBound = d.starvation.addSample(isStarved, starvedSampleCount) || isCPUBound
 	// Flushes also fall behind for lack of CPU.
 	isDiskBehind := r.StoragePressure >= maxStoragePressure && r.CoreUtilization < fullUtilization
 	// The utilization is zero while the bandwidth is measured again.

@@ -33,6 +33,19 @@ func TestNodeIsSaturatedOnlyByItsOwnLastingWork(t *testing.T) {
 	}
 }
 
+func TestNodeThatItsPacketsStarveIsSaturatedOnceAHandoverHadTime(t *testing.T) {
+	var starved, idle NodeDetector
+	resources := Resources{CPUUtilization: 0.25, CoreUtilization: 1, RunQueueDelay: 100 * time.Millisecond}
+	for range starvedSampleCount - 1 {
+		require.Zero(t, starved.AddSample(resources))
+	}
+	require.Equal(t, pb.Resource_RESOURCE_CPU, starved.AddSample(resources))
+	resources.CPUUtilization = 0.1
+	for range 2 * starvedSampleCount {
+		require.Zero(t, idle.AddSample(resources))
+	}
+}
+
 func TestDiskStaysSaturatedWhileItsBandwidthIsMeasuredAgain(t *testing.T) {
 	var detector NodeDetector
 	for range samplesPerSecond {
