@@ -140,6 +140,10 @@ No build has reached 80% of a plain copy of 1,000 MiB/s in the same run: the sen
 Sockets and files alone take 1.4, and one checksum at each end 0.2 more. A move without copies, rereading or the checksums of frames and chunks would take about 2.3. Reaching 2 needs `sendfile`,
 which sends blocks that the sender has not verified, and does not work with TLS.
 
+**A second profile found nothing to remove.** On a busy machine, four moves of 0.8 GiB took 4.0 to 4.5 core-seconds a GiB, and the plain copies between them 1.2 to 1.4. Writing, creating and syncing files had 19% of the samples,
+the Go scheduler and its monitor thread 20%, checksums 12%, sockets 10%, reads 7% and copies 4%. The plain copy, the sockets and one checksum at each end are already 1.9 there.
+Larger chunks would save some wake-ups, but 7502f6a numbers chunks by their size. Joining the receiver's two readings would save 3%, and lose the check that a file is intact just before it replaces a replica.
+
 ## A split cancels a repair
 
 The learner is removed just before the begin entry, as for any other move. Degraded shards are repaired in the order of their load, and a current follower is the source if it sends fewer snapshots than the leader. A split by size still waits, because it is not urgent.

@@ -44,6 +44,21 @@ No write failed. That run has a seventh of the writes of 30 minutes, so it does 
 
 With 256-byte values, one run of three nodes of 4 GiB on six cores and tmpfs had 200 s of downtime at 32,000 writes/s. The node was current after 5.1 s, without a snapshot, and p99 rose from 13 to 79 ms meanwhile.
 
+## Thirty minutes at the full rate
+
+Three nodes of 4 GiB and the load shared two cores. Sixteen shards took 32,000 conditional writes/s in all, and automation was frozen. One log was on the disk, and the others on tmpfs.
+The stores were small, so the build assumed stores of 25 GiB, and let holds take all free space, in place of a quarter. The limit of the index's memory was the real one. Each is one run.
+
+| Values | Downtime | Log | Resident memory | Current after | p99 before; during the catch-up |
+|---|---|---|---|---|---|
+| 64 bytes | 30 minutes | 4.6 GiB | 1.5 GiB | 73 s | mostly under 0.2 s; 1.1 to 6.7 s |
+| 256 bytes | 20 minutes, for lack of disk space | 10.1 GiB | 1.4 GiB | 206 s, of which the load ran for 150 | 0.1 to 1.0 s; 0.4 to 1.7 s |
+
+None of the 107 million writes failed, no hold was dropped, and no snapshot was sent. Both logs shrank to about 1 GiB afterwards. The first run has the entries of 30 minutes,
+so only the bytes of larger values are untested: 15 GiB, against the limit of 48.
+
+The latencies show mostly that the returning node took its CPU from the other two. The second run therefore gave it a low priority, which is why it took longer.
+
 ## A start without the retained segments
 
 A start replayed the whole log. A node that held 1.8 GiB served again after 5.6 s, so 18 GB would have taken 40 s or more, in which a shard that also lacks the absent member has no majority.

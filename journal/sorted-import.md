@@ -159,17 +159,82 @@ a backup right after a load first waits about a second for its flush. A node wri
 **Wrong guess: that two parts in flight for each piece were the limit.** With 0.6 GiB, three gave 53, 171 and 174 MiB/s, and two gave 163, 163 and 156. That is not worth 16 MiB more for each stream.
 The first backup into a new server was slow in two series of three, with 149 and 53 MiB/s. In the first, all processes were idle for 4 s before any piece was written; the cause was not traced.
 
+## Loads as runs
+
+Ingesting finished tables needs a second kind of entry in splits, captures, watches and the archive. A profile with 64-byte values showed that most of its gain needs no such entry.
+Each step treated a load as thousands of unrelated rows, although they ascend and usually fill an empty range. No format changed, so upgrades need no gate.
+
+| Change | Its part of the nodes' CPU before | After, of a total that is 40% lower |
+|---|---|---|
+| One scan proves a load's range empty, in place of a lookup for each key. Any live row in it selects the old path | 11.3% | under 3% |
+| The overlay holds the load as one entry, which a conflicting write searches and a range deletion expands | 7.1% for evaluation | 3.6% |
+| A load clears its shard's cached versions, in place of displacing those of all shards | 4.4% | under 3% |
+| The memory table keeps ascending rows as a run: no hash index, no sort, and a cursor that passes it with one search | 8.6% to apply, 7.2% to sort and read | 9.1%, and under 3% |
+| One allocation for a load's records | 2.3% | not resolved |
+
+These were built together, so the shares come from profiles and not from separate runs. On two cores a node, they took an import of 768 MiB from 33.6 to 20.3 core-seconds, and from 90 to 139 MiB/s.
+
+Pebble's table writer was then the largest item, at 23%, of which system calls were a third. It supports several versions of a key, value blocks and block properties, and copies each block twice.
+`tablefile.Encoder` takes 71 to 84 ns for a row where it takes 176 to 191 (`BenchmarkEncodeRow`), which serves every flush. It must produce the same bytes, so a fuzz test needs no second reader,
+and fails if a release of Pebble changes the format. Larger blocks would save some of the same work, but each cold read would pay for them.
+
+| A quiet machine, builds in turn, MiB/s | Before | After all of the above |
+|---|---|---|
+| Import, 3 GiB of 256-byte values. The first run touched the machine's memory for the first time | 154, 342, 343 | 484, 437, 471 |
+| Restore | 333, 354, 342 | 434, 459, 435 |
+| Import, 1.25 GiB of 64-byte values | 198, 193, 197 | 322, 322, 324 |
+| Restore | 200, 190, 180 | 311, 315, 306 |
+| The backup between them, which waits for flushes | 429, 492, 457 | 620, 613, 625 |
+| The nodes' core-seconds for a GiB of import: 256 bytes; 64 bytes | 24; 43 to 44 | 17 to 18; 25 |
+| The command's | 8.4 to 8.8; 17 to 18 | 7.9 to 8.2; 14 to 15 |
+| Other writes' p99 during an import, ms | 211 to 583, and 1,710 in the first run | 93 to 129 |
+
+The command only reuses the buffers of validated chunks, and copies a batch's entries at once. **Tried and dropped:** the nodes' pacing of the collector. Collections fell from about 15% of the command's samples to about 5%, but clearing pages then took 9%.
+Reusing a batch's memory was rejected, because a repeated request may still be read after its response.
+
+**The compactions are traced.** The benchmark's other client deleted keys between the loaded ones. A flush's table of those deletions overlaps what the load writes next, which then lands in level 0.
+A node compacted 0.42 bytes for each that it flushed, which was 7 to 18% of the CPU, and none once that client wrote only at the shards' starts. That is now the default, in both columns above; `-probe-inside` has the earlier case.
+The earlier figures of this page include that cost, although the first column shows that it hardly changed the rate.
+
+### The present limit
+
+The target allows 20 core-seconds for a GiB. With 256-byte values the nodes take 17 to 20, but use only 65 to 71% of their cores in a run of 7 s. Validation ends before the first write, and the round trips
+that open and close an import or a restore took 0.6 to 1.2 s for 10 MiB on a busy machine. A longer run should come closer to the target, but was not made.
+With 64-byte values they take 25, so even busy cores would reach only 165 MiB/s a node.
+
+| Share of the nodes' CPU, 256-byte values | |
+|---|---|
+| Writing tables and the log into tmpfs, with their fresh pages | 20% |
+| Growing the heap, which ends in a longer run | 11% |
+| Sockets, frames and their checksums | 14% |
+| Applying, which passes over the effects four times | 15% |
+| Encoding tables | 9% |
+| Evaluation, and building entries and log batches | 10% |
+
+Ingestion would still save applying, and two of three encodings: about a fifth, and perhaps a third with 64 bytes. A CRC-32C with AVX-512 would save up to 5%.
+
 ## Growth
 
-From 3 to 9 nodes of one core, with 128 MiB of 256-byte values for each node, backups grew 3.0 times and restores 3.2 times. Imports grew only 1.6 times. Their three commands took 10 core-seconds of the 17 that their cores,
-which also ran the proxy, had. The nodes' CPU for a GiB rose from 19 to 31 core-seconds, which was not traced.
+From 3 to 9 nodes of one core, backups once grew 3.0 times and restores 3.2 times, but imports only 1.6 times, and the nodes' CPU for a GiB rose from 19 to 31 core-seconds. A profile of all cores showed two causes, and neither is in the protocol.
+
+- **The commands had the same three cores** for both sizes, and shared them with the proxy. They were 76 to 100% busy throughout. An import needs about 8 core-seconds a GiB there, so its cores must grow with the cluster. A restore needs 0.4.
+- **Nine heaps touched memory that the virtual machine had returned to its host.** Clearing pages was 1% of three nodes' samples, and 33% of nine's. Without it, they took 8.1 and 8.3 samples for a MiB.
+
+With two cores a node, and one command with four cores for every three nodes, on a machine that keeps its memory:
+
+| MiB/s with 3; 9 nodes | Before the runs | Now | Growth of the median |
+|---|---|---|---|
+| Import | 192, 175, 179; 496, 460, 520 | 255, 206, 220; 570, 606, 574 | 2.6 |
+| Backup | 657, 553, 602; 1,332, 1,226, 1,232 | 773, 754, 747; 2,308, 2,242, 2,017 | 3.0 |
+| Restore | 169, 165, 172; 440, 440, 455 | 200, 196, 186; 518, 509, 481 | 2.6 |
+
+The nodes still take 20 to 35% more CPU for a GiB when there are nine. The commands, which share nothing with each other, take 35% more too. So the likely cause is the one machine's memory and caches. Separate machines have not run this.
 
 ## What remains
 
-- **The target of 200 MiB/s for each node** is met only if a node's rate is what it stores, which with three nodes is the whole input, and with 64 bytes only in half of the runs.
-  Counted as input divided by nodes, the rates are about 115 and 65, for restore too.
-- With 64 bytes the nodes spend 3 us a record together. A profile showed the ordinary write path, with no single peak: memory tables, the overlay, fetches, and touching a growing heap. Loads could skip the overlay and the version cache, or arrive as files.
-- Validation and loading do not overlap, and one goroutine reads the input. A large cluster needs several commands, each with its own file. That is untested at scale.
+- **The target of 200 MiB/s for each node** is met if a node's rate is what it stores. Counted as input divided by nodes, the rates are about 150 and 105, for restore too.
+- Validation and loading do not overlap, and one goroutine reads the input. A large cluster needs several commands, each with its own file.
+- An import into a range that has rows looks up each key, as before.
 - Not measured: inputs above 4 GiB, merges of spool files, which run only in a unit test, and gzip.
 - An import still needs every shard, for its epoch.
 - `restore --resume` compares all that was restored through the command alone.
