@@ -101,3 +101,9 @@ The question, before 1,000 machines are borrowed: with rounds that follow the ro
 ## A collapsed voter set
 
 The question: why does placement not relieve three nodes that serve almost nothing? One machine lacks the tunnel's cost for each packet, which starves the node. 66 machines with the same load for each are enough, with the status recorded every few seconds.
+
+The status showed the cause in a run that did not collapse: a saturated node's process had 0.35 to 0.5 of its core, and a node counted as saturated only from 0.35. The collapsed ones had 0.22 to 0.30. Now 0.15 suffices once the cores have been full for 3 s, by when a slow leader has handed over. A comparison with a process that took a fifth of each core failed no request in either build, with half as many shards; the new one moved 21 replicas and the old 11. So the fix rests on those readings, not on a reproduction.
+
+## Faster moves on the fleet
+
+The question: do four on-sales, and one of 300,000/s, still fail requests now that urgent moves start together and no longer yield their core? And what does the base load cost?

@@ -59,7 +59,8 @@ func TestRollingUpgrade(t *testing.T) {
 	output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
 		"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "version 3")
+	// The log's format is checked first, and rises when the node first retains a log or compacts a tombstone.
+	require.Regexp(t, "version 3|format version 2 is newer than version 1", string(output))
 	a.restart(0)
 	a.waitForRepair()
 
