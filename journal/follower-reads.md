@@ -45,13 +45,25 @@ A scan of 1,500 rows took about 0.75 ms of CPU in a profile, hence the estimate 
 
 That is 2.6 times, and writes pay for it, because their followers are busy too. Earlier single runs, with profiling on: 1,000 for 7502f6a and 1,250 before spreading; 2,250 with spreading and only three cores for the driver; 3,170 against 915 with eleven, once the client allocated a page's records in slabs. The slabs were not measured alone. The server's scan is unchanged: 23% is system calls, and its largest own parts are the copy of records (15%) and the memory tables' cursor (14%).
 
+## Large nodes
+
+An eighth of a core suited nodes of one core. With 4,000 callers in a closed loop and 12 cores for all processes, spreading was far slower than 7502f6a, whose leader had cores to spare.
+Each client's batches were divided among three connections, and each follower's round took another round trip. Two alternating pairs of 2 s, and one of 6 s:
+
+| Mix | Thousands a second: 7502f6a | Spread |
+|---|---|---|
+| `reads-only`, reads | 825, 647, 871 | 541, 368, 576 |
+| `seat-maps`, writes | 135, 109, 119 | 85, 71, 79 |
+
+The threshold now adds a quarter of a core for each further core. Gets reach that at about 60% of a node's capacity. [flat-writes.md](flat-writes.md#other-mixes-and-interfaces) has the result.
+
 ## Remaining
 
-1. Gets, larger nodes and the rate through gateways are not measured.
+1. The rate through gateways, and spreading on saturated large nodes, are not measured.
 2. A gateway that has a replica uses only that one, and then the leader. Plain gRPC callers that all dial the leader's node gain nothing.
 3. Reads on followers are missing from the shard's load, so placement and the choice of split keys see only the leader's share.
 4. The timeout of a round should follow the round trip.
 
 ## The resulting rule
 
-Once concurrent gets or scans take about an eighth of a core, a replica says so in its responses. For the next 5 s, clients and gateways send that class of reads to the voter with the fewest unanswered requests, and a gateway with a follower uses that. The follower gets a confirmed index and time from the leader for each round, so its reads are linearizable too. It leaves locks, due expiries and pinned snapshots to the leader, and all reads once it lags by 200 ms.
+Once concurrent gets or scans take about an eighth of a core, and a quarter of each further core of its node, a replica says so in its responses. For the next 5 s, clients and gateways send that class of reads to the voter with the fewest unanswered requests, and a gateway with a follower uses that. The follower gets a confirmed index and time from the leader for each round, so its reads are linearizable too. It leaves locks, due expiries and pinned snapshots to the leader, and all reads once it lags by 200 ms.

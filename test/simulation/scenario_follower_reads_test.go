@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/readspread"
 )
@@ -135,7 +136,8 @@ func TestSnapshotOfLargePartitionIsPinnedByTheLeader(t *testing.T) {
 }
 
 func TestGatewaySpreadsScansOnlyWhileTheShardIsBusy(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withNodeCount(4), withUniformDisks, withLargeFiles})
+	withOneCore := withBudget(func(b *budget.Budget) { b.Limits.CoreCount = 1 })
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(4), withUniformDisks, withLargeFiles, withOneCore})
 	value := strings.Repeat("x", 256<<10)
 	s.put(leftKey, value)
 	// runScans returns how many of them each follower has served.

@@ -116,6 +116,7 @@ func newReadExecutor(r *Replica, mayPin bool, onJobDone func(*readJob)) readExec
 	e := readExecutor{replica: r, mayPin: mayPin, onJobDone: onJobDone}
 	for class := range e.classes {
 		e.classes[class].queue = admission.NewQueue[Call](r.shared.Budget.Queues)
+		e.classes[class].meter.CoreCount = r.shared.Budget.Limits.CoreCount
 	}
 	return e
 }
