@@ -19,7 +19,7 @@ There the same build varies by 15%, so most single changes show only in a profil
 
 | Change | Measured on reserved cores, in rotation | Verdict |
 |---|---|---|
-| Plain writes are parsed, validated and prepared where they lie in the frame (d1ac7600). Conflicts and increments need no response message (2016b617). More prefetching | Together, in single pairs against their parent: 20 to 30% more on `failed-holds` and `hot-counter`. The log of `failed-holds` fell from 140 to 94 bytes a request. Not measured apart | kept |
+| Plain writes are parsed, validated and prepared where they lie in the frame (d1ac7600). Conflicts and increments need no response message (2016b617). More prefetching | Together, in single pairs against their parent: 20 to 30% more on `failed-holds` and `hot-counter`. The log of `failed-holds` fell from 140 to 94 bytes a request. The next table has them apart | kept |
 | An entry reserves no room for conflicts (d4e4a35f). Admission reuses its arrays (d62c81ac). Details share chunks (f8e81dd1) | Together, `failed-holds`: the leader allocates 3,170 bytes a request, down from 4,040. 407,000 and 391,000/s before; 425,000 and 383,000 after | kept |
 | The client schedules calls in groups (ac82cc3e). The driver draws keys ahead (d2cc9851) | In the same two pairs, the driver's us: 7.9, 8.0 before; 6.9, 8.0 after. Under a backlog, the heap had taken a sixth of the driver's profile | kept |
 | The submitter builds all that admission reads (58bb544f) | Admission on `failed-holds`: 0.40, 0.35, 0.34 to 0.30, 0.25, 0.23. Nothing on `hot-counter` | kept |
@@ -28,6 +28,37 @@ There the same build varies by 15%, so most single changes show only in a profil
 | Huge pages for the whole heap, however few the cores (7fb8a25d) | Three cores a node, default mix at 250,000/s: 18.8, 19.1, 19.5 to 20.4, 18.2, 18.2 us a write. Time in prefetches 2.3, 2.5, 2.3 to 1.8, 1.7, 2.1 s. RSS rose by 260 MiB | kept |
 | Replicas keep results as they were logged, and add 32 KiB at once (f859ef4b) | Applying results, in the same runs: 1.9, 1.5, 1.8 to 2.0, 2.1, 2.1 s | **reverted** |
 | `PREFETCHW` ahead of the queues, the entry and the overlay | The ordered step: 1.36, 1.18, 1.34 to 1.31, 1.24, 1.29 on `failed-holds`, and 0.90, 0.83, 1.18 to 0.92, 0.98, 0.98 on `hot-counter` | never on main |
+
+Five of those were later run apart, in rotation: 2,000 callers for 6 s, on shared cores of a very busy machine. Bytes repeat well there, and CPU poorly.
+
+| Build | `failed-holds`: the leader's us a request | Its allocated bytes | `hot-counter`: us a write on three nodes | The leader's bytes |
+|---|---|---|---|---|
+| Before d1ac7600 | 12.9, 10.8, 10.7 | 4,882, 4,926, 5,083 | 10.1, 8.9, 10.0 | 1,962, 2,012, 1,970 |
+| d1ac7600, parsing in the frame | 11.5, 8.8, 8.9 | 3,973, 3,912, 4,167 | 9.7, 8.2, 9.3 | 1,472, 1,494, 1,476 |
+| 2016b617, no response message. It alone shortens the log, by a quarter | 9.2, 10.5, 9.3 | 3,579, 3,688, 3,656 | 7.8, 7.2, 8.3 | 1,240, 1,253, 1,242 |
+| Before d4e4a35f | 9.3, 8.4, 8.2 | 4,310, 4,282, 4,354 | 8.4, 8.9, 8.2 | 1,319, 1,320, 1,315 |
+| d4e4a35f, no room for conflicts | 8.2, 8.2, 8.6 | 3,713, 3,613, 3,686 | 9.5, 8.0, 9.8 | 1,260, 1,251, 1,235 |
+| f8e81dd1, chunks of details | 8.2, 7.0, 9.3 | 3,722, 3,668, 3,714 | 9.6, 7.1, 9.1 | 1,253, 1,229, 1,223 |
+| d62c81ac, admission's arrays | 9.0, 7.6, 9.2 | 3,693, 3,879, 3,543 | 8.7, 7.4, 8.3 | 1,249, 1,231, 1,273 |
+
+So d4e4a35f made all of its row's gain, and the last two show none.
+
+Further changes ran on the quiet machine, in rotation, with 8 cores a node and 32,000 callers for 4 s on tmpfs. Each row adds to the last. Cells are thousands of writes a second.
+The machine grew faster from round to round, so compare within a column's position.
+
+| Build | `failed-holds` | `hot-counter` |
+|---|---|---|
+| 7502f6a | 474, 547, 537 | 599, 653, 805 |
+| The changes above, and [a processor limit of at most 3](slow-seconds.md) | 564, 587, 666 | 768, 841, 982 |
+| The Raft queue runs its tasks between the entries of a backlog (f6cbd41e). It had evaluated all fetched writes, and then waited for new fetches | 605, 669, 661 | 793, 906, 895 |
+| An array indexes the cached conflict values (b3b3f0fa) | 570, 554, 676 | |
+| Counters need no allocation (e094f0ab) | | 855, 1,010, 959 |
+| A fetch builds the stored row's conflict (d207813d) | 585, 601, 740 | |
+| Profile-guided optimization; never on main | 623, 542, 773 | 931, 911, 1,090 |
+
+The change of the Raft queue gains 5% at the median, and that of the counters 7 to 11%. The driver limits `failed-holds`, so the two changes for it show only in the leader's profile: its ordered step took
+1.06 us a request before f6cbd41e, 0.94 after it, and 0.94 with both, in one run each on reserved cores. **They show no gain there either.**
+Profile-guided optimization won four pairs of six, and would recompile every package for each build of the binary.
 
 ## Wrong guesses
 
@@ -78,8 +109,8 @@ In the slow periods each log sync took 100 ms. The backlog reached 10 s, and 1.1
 
 ## Slow seconds
 
-A script read each node's metrics and the stolen time once a second, and every process's `GODEBUG=gctrace=1`. It assigned a second with a p99 over 25 ms to the first cause that was present.
-That shows coincidence, not proof, and a backlog's later seconds get whatever they overlap.
+[slow-seconds.md](slow-seconds.md) has the causes. A first attempt read each node's metrics and the stolen time once a second, and every process's `GODEBUG=gctrace=1`. It assigned a second
+with a p99 over 25 ms to the first cause that was present. That overstated the collector, because each leader collects in two seconds of three.
 
 | Run | Stolen cores | Storage pressure | Syncs over 10 ms on two nodes | The driver's collector | A node's collector | Other, or the first 3 s |
 |---|---|---|---|---|---|---|
@@ -91,13 +122,23 @@ That shows coincidence, not proof, and a backlog's later seconds get whatever th
 - A node marks for 5 to 25 ms without a backlog. The driver marked for 60 to 120 ms, and most of its pointers were in operations that an earlier backlog had left in its pools. It now drops those, and marks for 33 to 48 ms.
 - On three cores, the worst seconds (190 to 410 ms) came as the heap passed the 1.5 GiB that had huge pages, and as a flush began. The first is fixed. The sort that starts a flush still does not yield.
 
-**The five-minute run had 199 slow seconds of 305**, most of them between 26 and 60 ms, and no failed request. It wrote 518 MB/s, which is 83% of the average of the saturated run, on another host.
-Its worst seconds, up to 2.1 s, came after 230 s, when compaction ran. The collector's column overstates its share: each leader collects in two seconds of three, so most seconds overlap a collection.
-The periods of ten seconds that had at most one slow second all held or followed a flush, and slow seconds returned as the memory tables grew. So the cause is probably ours, and follows the heap's growth:
-pages that the runtime released after the flush and faults in again are the first suspect. **That is not confirmed or fixed.** At 054f21b, three such runs at 405,000/s had 0 to 17 slow seconds, on yet another host.
+**That five-minute run had 199 slow seconds of 305**, most of them between 26 and 60 ms, and no failed request. It wrote 518 MB/s, which is 83% of the average of the saturated run, on another host.
+Its worst seconds, up to 2.1 s, came after 230 s, when compaction ran.
 
 ## Not built: values that are written once
 
-A flush would store keys and positions in the log. A throwaway patch cut a write from 592 to 333 bytes on each disk, and its CPU by an eighth. It is the only known way to
-the targets on a shared disk. But a store would no longer be a set of files that holds one state. Cuts, merges, snapshots, captures, backups and the scrub all rely on that, and so
-does the log's freedom to drop what is flushed. Each would need a second path, and its own fault tests. That was not attempted.
+A flush would store keys and positions in the log. The prototype is f1198e11, which 2fcd71ac removes. It survives no restart, and reclaims no segment.
+On 7502f6a it had cut a write from 592 to 333 bytes on each disk, and its CPU by an eighth. It ran again on the quiet machine, at 371,000/s for 36 s through a split:
+
+| | Bytes on each disk | CPU, us | p50 / p99, ms | Slow seconds |
+|---|---|---|---|---|
+| The product, two runs | 383, 382 | 20.2, 18.6 | 10 / 40, 13 / 172 | 17, 25 |
+| The prototype, one run | 326 | 17.1 | 22 / 725 | 24 |
+
+The product's bytes omit its last flush: five minutes take 466. So the ceiling is 30% fewer bytes and an eighth less CPU. That meets the target of 400 bytes, but not that of 10 us.
+The tail was worse, with slow log batches throughout. Probably that is because no segment is reused, and values are read back from the disk; it was not traced.
+
+A store would also no longer be a set of files that holds one state. Cuts, merges, snapshots, captures, backups and the scrub all rely on that, and so
+does the log's freedom to drop what is flushed. Each would need a second path, and its own fault tests. **We decided against it.**
+
+A larger version cache was not built either. `--cache-size` already enlarges it, and `kv.Fetch` takes 1.1 us of a write's 14 at 580,000/s on a small shard.
