@@ -55,7 +55,7 @@ Each client's batches were divided among three connections, and each follower's 
 | `reads-only`, reads | 825, 647, 871 | 541, 368, 576 |
 | `seat-maps`, writes | 135, 109, 119 | 85, 71, 79 |
 
-The threshold now adds a quarter of a core for each further core. Gets reach that at about 60% of a node's capacity. [flat-writes.md](flat-writes.md#other-mixes-and-interfaces) has the result.
+The threshold now adds a quarter of a core for each further core. Gets reach that at about 60% of a node's capacity.
 
 ## Remaining
 
