@@ -114,6 +114,8 @@ At 9f1f39bc, with a round trip of 4 ms and 0.5 cores stolen on average, one run 
 - The base load cost 61 and 68 us a write, and 427 at 200 writes/s a shard.
 - **The zone's loss failed 289,000 requests on other shards,** from when the repair began. The survivors were at 2.8 to 3.1 of their 4 cores, and about 20 moves ran at once.
 
-## 1,000 machines
+## 500 machines
 
 The question: do the directory, placement and clients hold at the full size, where a node has 30 replicas but a client 970 leaders? 240 machines found the limits of a node, and cannot show those of the cluster. One cluster runs 750,000 and 1,000,000 writes/s, and then 500,000 with 30 on-sales and the loss of the system leader's zone. That step is last, because it destroys the zone.
+
+Only 500 machines were available. So 485 nodes take the same load for each machine: 242,500 writes/s with 15 on-sales, after steps of 1.5 and 2 times that rate. **1,000 machines have not run.**
