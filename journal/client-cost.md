@@ -60,7 +60,7 @@ The quiet machine, 12 nodes of one core, three runs each, with rounds.
 
 TLS adds 5 to 14 us on the nodes, and 16 to 22 in the driver.
 
-The bound stays at 256, where the medians still cross. A gateway never saves CPU: it moves packets off a hot leader. On an evenly
+The bound stayed at 256, where the medians still cross; [fleet-cost](fleet-cost.md) later doubled it. A gateway never saves CPU: it moves packets off a hot leader. On an evenly
 loaded cluster it is pure cost. With 1,700 clients, the small cluster took 178 us through gateways and 131 directly, in one pair.
 A second, higher bound for leaders that are not hot would recover that. It was not built, because those clients would dial
 after each split and change their path in a surge, which [home gateways](home-gateways.md) exist to prevent.

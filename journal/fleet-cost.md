@@ -52,6 +52,22 @@ The bound is now 1/512, or 500/s. At 512 equal clients, one hot leader has a som
 
 On 240 real machines with 42 leaders each, 16 ms gave 590 us and 3.8 sent packets: about two for Raft and pings, one response, and TCP's acknowledgements. That profile is flat. Raft's queues take 35%, of which ticks are 5; sockets 15%; and the log 12%. An entry makes about 300 allocations on its three replicas, a third of them inside the Raft library, and no site has over 5%.
 
+With 32 ms, one such node took 0.22 cores instead of 0.30 to 0.33, at a median of 33 ms.
+
+## The result, and the limit behind each miss
+
+The fleet at 9f1f39bc, with TLS, on other machines whose round trip was 4 ms:
+
+| Writes/s a shard | CPU, us; target | Packets that a node sends; target | With the tunnel's | Background p50, ms |
+|---|---|---|---|---|
+| 2,000, two runs | **61, 68**; 35 | 0.3 to 0.7; 1.5 | 2.2, 1.9 | |
+| 200 | **427**; 200 | 3.0; 7 | 10.9 | 31 to 42 |
+
+**During the surge, medians were 66 to 109 ms on other shards**, against 36 to 48 with rounds of 8 ms at a round trip of 2 ms. Longer rounds and the clients' delay explain about 20 ms of that, and three round trips 6. The rest was not separated from the change of machines.
+
+- **At 2,000/s, a write's own cost is the limit.** A round has 350 writes, so even its 5 ms are only 15 us of each. In three profiles, compactions take 11%, clients' sockets with TLS and decoding 11, applying 8, fetches 7, peers' sockets with their entries and messages 20, and Raft's queues 10. The same load takes 39 us on local one-core nodes, at 16 ms and without TLS.
+- **At 200/s, a round's cost is.** A node makes 62 rounds of 17 writes a second, each with 5 or 6 syncs and 50 packets, for about 7 ms. System calls take 38%, and the log's thread 13. That is three times a local round, because these virtual cores halt between the steps, and a socket's write also wakes the tunnel. By that figure, 200 us needs rounds of about 40 ms. A node at a tenth of its cores only doubles its interval: the next doubling would save 4% of its cores for 8 ms more.
+
 ## What was left alone
 
 - **TCP's acknowledgements.** Reading two small frames of one client makes Linux send one at once, which is 3.5% of the CPU and a third of a direct node's packets. No socket option prevents that. Fuller frames from clients do.
