@@ -144,6 +144,9 @@ which sends blocks that the sender has not verified, and does not work with TLS.
 the Go scheduler and its monitor thread 20%, checksums 12%, sockets 10%, reads 7% and copies 4%. The plain copy, the sockets and one checksum at each end are already 1.9 there.
 Larger chunks would save some wake-ups, but 7502f6a numbers chunks by their size. Joining the receiver's two readings would save 3%, and lose the check that a file is intact just before it replaces a replica.
 
+With 0.8 GiB on tmpfs and a load average near 200, six idle moves ran at 264 to 395 MiB/s, beside plain copies of 782 to 1,219. Beside 3,000 writes/s, a move took 5.8 s with 256-byte values
+and 12.5 s with 64, and p99 rose from 12 to 18 ms in both.
+
 ## A split cancels a repair
 
 The learner is removed just before the begin entry, as for any other move. Degraded shards are repaired in the order of their load, and a current follower is the source if it sends fewer snapshots than the leader. A split by size still waits, because it is not urgent.

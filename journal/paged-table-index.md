@@ -63,6 +63,10 @@ The whole index took 33 MiB for 1,404 MiB of files with 64-byte values, and 43 M
 At a ratio of 373, three nodes on the same 4 cores served an on-sale of 40,000/s beside 24,000 other writes/s, through a split and the loss of a node.
 No request failed, against 228,000 and 459,000 before. p99 was 81 ms for the sale and 192 ms for the rest (one run).
 
+The same cases ran again after flushes had their own encoder. On shared cores with a load average near 200, three pairs gave 95%, 82% and 59.8% of the rate at 50 times with 64-byte values,
+and 76%, 97% and 106% with 256. A write at 400 times took 1.5 to 2.1 times the CPU with 64 bytes, and 2.9 to 4.8 reads in place of 1.1, so a node that is short of CPU is near the target of 60%.
+The on-sale at 400 times, on six reserved cores, failed no request with either size, at a p99 of 29 and 37 ms.
+
 ## What remains
 
 - A start reads every filter and index once, 1.5% to 3% of the data, and a lookup that arrives first pays for its table. Stored checksums, behind a cluster version, would end that.
