@@ -27,6 +27,7 @@ type orderRound struct {
 	steps        []orderedStep
 	queries      []*decisionQuery
 	undecidedIDs []uint64
+	isReleased   map[pb.TxnAttemptID]bool
 	// unansweredCount counts queries, and releaseCount the releases in flight.
 	unansweredCount, releaseCount int
 	cancelTimer                   func()
@@ -51,14 +52,14 @@ func (w *LockWaiter) awaitOrder(c *waitingCall, failure *pb.Failure) {
 	if queue == nil {
 		queue = &orderQueue{partition: partition}
 		w.orderQueues[string(partition.Start)] = queue
-		w.sender.queue.Post(func() { w.startRound(queue) }) // after the other failures of the same entry
+		w.sender.queue.Post(func() { w.startRound(queue, map[pb.TxnAttemptID]bool{}) }) // after the other failures of the same entry
 	}
 	queue.queued = append(queue.queued, c.suspend(1))
 }
 
-func (w *LockWaiter) startRound(queue *orderQueue) {
-	r, throughVersion := &orderRound{waiter: w, queue: queue, cancelTimer: func() {}}, uint64(0)
-	isCovered := map[pb.TxnAttemptID]bool{}
+// startRound takes the attempts that the last round has released. The replica may have yet to apply that.
+func (w *LockWaiter) startRound(queue *orderQueue, isCovered map[pb.TxnAttemptID]bool) {
+	r, throughVersion := &orderRound{waiter: w, queue: queue, isReleased: map[pb.TxnAttemptID]bool{}, cancelTimer: func() {}}, uint64(0)
 	for _, waiting := range queue.queued {
 		if c := waiting.call; c != nil {
 			r.steps, throughVersion = append(r.steps, orderedStep{throughVersion: c.order.ThroughVersion, waiting: waiting}), max(throughVersion, c.order.ThroughVersion)
@@ -112,7 +113,7 @@ func (r *orderRound) receiveDecision(query *decisionQuery, response *pb.Response
 	if intent := query.intent; response.Version == 0 {
 		r.undecidedIDs = append(r.undecidedIDs, intent.Attempt.IdLow)
 	} else {
-		r.steps = append(r.steps, orderedStep{throughVersion: intent.Version - 1, release: &pb.TxnResolution{
+		r.steps = append(r.steps, orderedStep{throughVersion: txntable.GetPrecedingVersion(intent), release: &pb.TxnResolution{
 			Kind: pb.TxnResolution_KIND_RELEASE, Attempt: intent.Attempt, Participant: txntable.DescribeHolder(intent).Participant, CommitVersion: response.Version,
 		}})
 	}
@@ -154,6 +155,7 @@ func (r *orderRound) sendSteps() {
 func (r *orderRound) sendRelease(request *pb.Request, receive func(*pb.Response)) {
 	r.releaseCount++
 	r.waiter.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) {
+		r.isReleased[request.Resolution.Attempt.ID()] = isApplied(response)
 		receive(response)
 		r.countRelease()
 	}})
@@ -161,7 +163,7 @@ func (r *orderRound) sendRelease(request *pb.Request, receive func(*pb.Response)
 
 func (r *orderRound) countRelease() {
 	if r.releaseCount--; r.releaseCount == 0 {
-		r.waiter.startRound(r.queue)
+		r.waiter.startRound(r.queue, r.isReleased)
 	}
 }
 

@@ -179,6 +179,7 @@ func (m *TxnIntent) CloneVT() *TxnIntent {
 	r := new(TxnIntent)
 	r.Version = m.Version
 	r.LogTimeMicros = m.LogTimeMicros
+	r.UnansweredVersionCount = m.UnansweredVersionCount
 	if rhs := m.Attempt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.TxnAttempt }); ok {
 			r.Attempt = vtpb.CloneVT()
@@ -849,6 +850,9 @@ func (this *TxnIntent) EqualVT(that *TxnIntent) bool {
 		}
 	}
 	if this.LogTimeMicros != that.LogTimeMicros {
+		return false
+	}
+	if this.UnansweredVersionCount != that.UnansweredVersionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1993,6 +1997,13 @@ func (m *TxnIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnansweredVersionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredVersionCount))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LogTimeMicros != 0 {
 		i -= 8
@@ -3308,6 +3319,9 @@ func (m *TxnIntent) SizeVT() (n int) {
 	}
 	if m.LogTimeMicros != 0 {
 		n += 9
+	}
+	if m.UnansweredVersionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredVersionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4888,6 +4902,25 @@ func (m *TxnIntent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LogTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredVersionCount", wireType)
+			}
+			m.UnansweredVersionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnansweredVersionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8422,6 +8455,25 @@ func (m *TxnIntent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LogTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredVersionCount", wireType)
+			}
+			m.UnansweredVersionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnansweredVersionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,13 @@ import (
 // Such a write fails as if it had met a lock. Its node asks the intents' homes, releases those
 // that have committed, and executes it again with a pb.CommitOrder that names the undecided ones.
 
+// GetLastVersion returns the highest version of the entries so far.
+func (e *Evaluator) GetLastVersion() ids.Version { return e.entry.LastVersion }
+
+// SetAnsweredVersion must precede the responses of each entry, with GetLastVersion as it was after that entry.
+// An attempt cannot commit before its prepare has been answered, so later intents hold no write back.
+func (e *Evaluator) SetAnsweredVersion(version ids.Version) { e.answeredVersion = version }
+
 // checkOrder returns nil if no intent in partitions must precede write. Those after throughVersion need not.
 func (e *Evaluator) checkOrder(write *Write, partitions keys.Range, throughVersion uint64) *pb.Failure {
 	for intent := range e.txns.IteratePendingWrites(partitions) {
@@ -38,7 +45,7 @@ func (e *Evaluator) checkArrivalOrder(write *Write, partitions keys.Range) *pb.F
 	if write.order != nil && bytes.Equal(write.order.ShardEnd, e.keyRange.End) {
 		return e.checkOrder(write, partitions, write.order.ThroughVersion)
 	}
-	return e.checkOrder(write, partitions, uint64(e.entry.LastVersion))
+	return e.checkOrder(write, partitions, uint64(e.answeredVersion))
 }
 
 // checkOrderBeforeEvaluation covers loads, and the expiries that write would log. It also covers
@@ -78,7 +85,7 @@ func (e *Evaluator) checkReleaseOrder(write *Write, released *statepb.TxnIntent)
 	if !write.releasesWatched {
 		return nil
 	}
-	return e.checkOrder(write, keys.GetPartitionRange(released.Locks[0].Key), released.Version-1)
+	return e.checkOrder(write, keys.GetPartitionRange(released.Locks[0].Key), txntable.GetPrecedingVersion(released))
 }
 
 // checkRangeOrder covers the partitions that deleted, which has no lock, divides.

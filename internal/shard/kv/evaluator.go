@@ -75,6 +75,8 @@ type Evaluator struct {
 	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
 	fenceVersion  ids.Version
 	receiptStarts [][]byte
+	// answeredVersion is at least that of every write whose response has left.
+	answeredVersion ids.Version
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
 	onExpiringRecord     func(userKey []byte, expiry ids.Timestamp)
@@ -114,6 +116,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
 		onExpiringRecord:     base.OnExpiringRecord,
 		fenceVersion:         base.LastVersion,
+		answeredVersion:      base.LastVersion,
 		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
 	}
 }

@@ -158,6 +158,7 @@ func (w *Write) countOperations(key hashedKey) (count int) {
 // lockStaged logs the intent of a prepare.
 func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLock, response *pb.Response) {
 	intent := &statepb.TxnIntent{Attempt: write.phase.Attempt, Version: uint64(e.assignVersion()), LogTimeMicros: int64(e.entry.LogTime)}
+	intent.UnansweredVersionCount = intent.Version - 1 - uint64(e.answeredVersion)
 	addLock := func(key []byte, mode statepb.TxnLock_Mode, value []byte, expiry ids.Timestamp) {
 		if !slices.ContainsFunc(intent.Locks, func(lock *statepb.TxnLock) bool { return bytes.Equal(lock.Key, key) }) {
 			intent.Locks = append(intent.Locks, &statepb.TxnLock{Key: key, Mode: mode, Value: value, ExpiresAtMicros: int64(expiry)})

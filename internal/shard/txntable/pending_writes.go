@@ -25,3 +25,8 @@ func (t *Table) GetResolvedTime(keyRange keys.Range, logTime ids.Timestamp) ids.
 	}
 	return logTime
 }
+
+// GetPrecedingVersion bounds the versions of the intents that may have committed before the transaction of intent was sent.
+func GetPrecedingVersion(intent *statepb.TxnIntent) uint64 {
+	return intent.Version - 1 - intent.UnansweredVersionCount
+}

@@ -77,6 +77,7 @@ type Proposal[C any] struct {
 	// FetchDuration is the longest Fetch.Duration of the calls.
 	FetchDuration time.Duration
 	index         ids.Index
+	lastVersion   ids.Version
 	// windowBytes is what awaited commit when it was proposed, itself included.
 	windowBytes int
 	sharedEntry windowEntry
@@ -209,7 +210,7 @@ func (p *Pipeline[C]) FinishEntry(control []byte) []byte { return p.evaluator.Fi
 
 // AddProposal records that the entry of next was logged at index.
 func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
-	next.index, next.EntryBytes = index, p.evaluator.EntryBytes()
+	next.index, next.lastVersion, next.EntryBytes = index, p.evaluator.GetLastVersion(), p.evaluator.EntryBytes()
 	p.proposals, p.needsEntry = append(p.proposals, next), false
 	p.unapplied, p.unappliedBytes = append(p.unapplied, entrySize{index, next.EntryBytes}), p.unappliedBytes+next.EntryBytes
 	p.conflictBytes += next.conflictBytes
@@ -229,6 +230,7 @@ func (p *Pipeline[C]) PopCommitted(commit ids.Index, now time.Duration) *Proposa
 		return nil
 	}
 	first := p.proposals[0]
+	p.evaluator.SetAnsweredVersion(first.lastVersion)
 	p.proposals, p.conflictBytes = slices.Delete(p.proposals, 0, 1), p.conflictBytes-first.conflictBytes
 	p.window.recordCommit(first.EntryBytes, first.windowBytes, now-first.Time)
 	if p.member != nil {
