@@ -17,20 +17,22 @@ import (
 type orderQueue struct {
 	partition keys.Range
 	// queued waits for the next round.
-	queued []*suspension
+	queued   []*suspension
+	hasRound bool
+	// isReleased has the attempts whose releases have been sent, until the replica has applied them. releaseCount are in flight.
+	isReleased   map[pb.TxnAttemptID]bool
+	releaseCount int
 }
 
 type orderRound struct {
 	waiter *LockWaiter
 	queue  *orderQueue
 	// steps is sorted only when it is sent.
-	steps        []orderedStep
-	queries      []*decisionQuery
-	undecidedIDs []uint64
-	isReleased   map[pb.TxnAttemptID]bool
-	// unansweredCount counts queries, and releaseCount the releases in flight.
-	unansweredCount, releaseCount int
-	cancelTimer                   func()
+	steps           []orderedStep
+	queries         []*decisionQuery
+	undecidedIDs    []uint64
+	unansweredCount int
+	cancelTimer     func()
 }
 
 // orderedStep is a waiting call, or else a release that the round adds. It follows the intents through throughVersion.
@@ -52,26 +54,37 @@ func (w *LockWaiter) awaitOrder(c *waitingCall, failure *pb.Failure) {
 	if queue == nil {
 		queue = &orderQueue{partition: partition}
 		w.orderQueues[string(partition.Start)] = queue
-		w.sender.queue.Post(func() { w.startRound(queue, map[pb.TxnAttemptID]bool{}) }) // after the other failures of the same entry
 	}
 	queue.queued = append(queue.queued, c.suspend(1))
+	w.advanceQueue(queue)
 }
 
-// startRound takes the attempts that the last round has released. The replica may have yet to apply that.
-func (w *LockWaiter) startRound(queue *orderQueue, isCovered map[pb.TxnAttemptID]bool) {
-	r, throughVersion := &orderRound{waiter: w, queue: queue, isReleased: map[pb.TxnAttemptID]bool{}, cancelTimer: func() {}}, uint64(0)
+// advanceQueue starts a round, or removes queue if it is idle.
+func (w *LockWaiter) advanceQueue(queue *orderQueue) {
+	switch {
+	case queue.hasRound:
+	case len(queue.queued) > 0:
+		queue.hasRound = true
+		w.sender.queue.Post(func() { w.startRound(queue) }) // after the other failures of the same entry
+	case queue.releaseCount == 0:
+		delete(w.orderQueues, string(queue.partition.Start))
+	}
+}
+
+func (w *LockWaiter) startRound(queue *orderQueue) {
+	r, throughVersion := &orderRound{waiter: w, queue: queue, cancelTimer: func() {}}, uint64(0)
+	isCovered, wasReleased := map[pb.TxnAttemptID]bool{}, queue.isReleased
 	for _, waiting := range queue.queued {
 		if c := waiting.call; c != nil {
 			r.steps, throughVersion = append(r.steps, orderedStep{throughVersion: c.order.ThroughVersion, waiting: waiting}), max(throughVersion, c.order.ThroughVersion)
 			isCovered[c.Request.Resolution.GetAttempt().ID()] = true
 		}
 	}
-	if queue.queued = nil; len(r.steps) == 0 {
-		delete(w.orderQueues, string(queue.partition.Start))
-		return
-	}
+	queue.queued, queue.isReleased = nil, map[pb.TxnAttemptID]bool{}
 	for intent := range r.findTable().IteratePendingWrites(queue.partition) {
-		if id := intent.Attempt.ID(); intent.Version <= throughVersion && !isCovered[id] {
+		if id := intent.Attempt.ID(); wasReleased[id] {
+			queue.isReleased[id] = true
+		} else if intent.Version <= throughVersion && !isCovered[id] {
 			r.queries, isCovered[id] = append(r.queries, &decisionQuery{intent: intent}), true
 		}
 	}
@@ -130,13 +143,12 @@ func (r *orderRound) finishQuery(query *decisionQuery) {
 	}
 }
 
-// sendSteps ends the round once its releases have been answered, so that the next does not ask about them.
+// sendSteps ends the round. The next need not wait for the responses, because its steps follow these to the replica.
 func (r *orderRound) sendSteps() {
 	w := r.waiter
 	r.cancelTimer()
 	slices.Sort(r.undecidedIDs)
 	slices.SortStableFunc(r.steps, func(a, b orderedStep) int { return cmp.Compare(a.throughVersion, b.throughVersion) })
-	r.releaseCount = 1
 	for _, step := range r.steps {
 		if step.waiting == nil {
 			r.sendRelease(&pb.Request{Resolution: step.release, Order: &pb.CommitOrder{UndecidedIds: r.undecidedIDs}}, ignoreResponse)
@@ -149,22 +161,22 @@ func (r *orderRound) sendSteps() {
 			}
 		}
 	}
-	r.countRelease()
+	r.queue.hasRound = false
+	w.advanceQueue(r.queue)
 }
 
 func (r *orderRound) sendRelease(request *pb.Request, receive func(*pb.Response)) {
-	r.releaseCount++
+	queue, id := r.queue, request.Resolution.Attempt.ID()
+	queue.isReleased[id] = true
+	queue.releaseCount++
 	r.waiter.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) {
-		r.isReleased[request.Resolution.Attempt.ID()] = isApplied(response)
+		if !isApplied(response) {
+			delete(queue.isReleased, id)
+		}
 		receive(response)
-		r.countRelease()
+		queue.releaseCount--
+		r.waiter.advanceQueue(queue)
 	}})
-}
-
-func (r *orderRound) countRelease() {
-	if r.releaseCount--; r.releaseCount == 0 {
-		r.waiter.startRound(r.queue, r.isReleased)
-	}
 }
 
 // mergeIDs takes and returns ascending lists, and changes neither.
