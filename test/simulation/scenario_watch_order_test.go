@@ -197,6 +197,21 @@ func TestWatchedCounterServesOverlappingTransactions(t *testing.T) {
 	})
 }
 
+// A prepare that waited would leave its coordinator's window, so a backlog would grow without bound.
+func TestPrepareDoesNotWaitForAbandonedIntentOfWatchedPartition(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		watcher := s.establishWatch(s.other, &pb.WatchRequest{})
+		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
+		s.holdStep(txnSteps["commit"], newCheckout("first", homeSeat, leftSeat))
+		s.RunFor(2 * time.Second)
+		queries, start := s.Network.Hold(matchResolution(pb.TxnResolution_KIND_QUERY).matchPacket), s.Elapsed()
+		s.executeTxn(newCheckout("second", rightSeat, neighborSeat))
+		s.Less(s.Elapsed()-start, 100*time.Millisecond)
+		queries.Release()
+		s.requireEventWithin(100*time.Millisecond, watcher, pb.WatchEvent_KIND_PUT, neighborSeat, "second")
+	})
+}
+
 // The watchers start before the faults, and nothing but transactions runs.
 func TestWatchOrdersTransactionsUnderRandomFaults(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {

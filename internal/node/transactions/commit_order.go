@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -22,15 +23,20 @@ type orderQueue struct {
 	// isReleased has the attempts whose releases have been sent, until the replica has applied them. releaseCount are in flight.
 	isReleased   map[pb.TxnAttemptID]bool
 	releaseCount int
+	// undecidedThrough has, for an attempt that was undecided, the highest version among the partition's intents before that query.
+	// The answer holds for their releases too, which spares a busy partition most queries about abandoned attempts.
+	undecidedThrough map[pb.TxnAttemptID]uint64
 }
 
 type orderRound struct {
 	waiter *LockWaiter
 	queue  *orderQueue
 	// steps is sorted only when it is sent.
-	steps           []orderedStep
-	queries         []*decisionQuery
-	undecidedIDs    []uint64
+	steps        []orderedStep
+	queries      []*decisionQuery
+	undecidedIDs []uint64
+	// lastVersion is the highest among the intents at the start.
+	lastVersion     uint64
 	unansweredCount int
 	cancelTimer     func()
 }
@@ -72,19 +78,30 @@ func (w *LockWaiter) advanceQueue(queue *orderQueue) {
 }
 
 func (w *LockWaiter) startRound(queue *orderQueue) {
-	r, throughVersion := &orderRound{waiter: w, queue: queue, cancelTimer: func() {}}, uint64(0)
-	isCovered, wasReleased := map[pb.TxnAttemptID]bool{}, queue.isReleased
+	r := &orderRound{waiter: w, queue: queue, cancelTimer: func() {}}
+	table, isCovered := r.findTable(), map[pb.TxnAttemptID]bool{}
+	var throughVersion, ownVersion uint64
 	for _, waiting := range queue.queued {
 		if c := waiting.call; c != nil {
-			r.steps, throughVersion = append(r.steps, orderedStep{throughVersion: c.order.ThroughVersion, waiting: waiting}), max(throughVersion, c.order.ThroughVersion)
+			r.steps = append(r.steps, orderedStep{throughVersion: c.order.ThroughVersion, waiting: waiting})
+			throughVersion, ownVersion = max(throughVersion, c.order.ThroughVersion), max(ownVersion, findOwnVersion(table, c.Request.Resolution))
 			isCovered[c.Request.Resolution.GetAttempt().ID()] = true
 		}
 	}
-	queue.queued, queue.isReleased = nil, map[pb.TxnAttemptID]bool{}
-	for intent := range r.findTable().IteratePendingWrites(queue.partition) {
-		if id := intent.Attempt.ID(); wasReleased[id] {
+	last := *queue
+	queue.queued, queue.isReleased, queue.undecidedThrough = nil, map[pb.TxnAttemptID]bool{}, map[pb.TxnAttemptID]uint64{}
+	for intent := range table.IteratePendingWrites(queue.partition) {
+		id := intent.Attempt.ID()
+		if r.lastVersion = max(r.lastVersion, intent.Version); last.undecidedThrough[id] != 0 {
+			queue.undecidedThrough[id] = last.undecidedThrough[id]
+		}
+		switch {
+		case last.isReleased[id]:
 			queue.isReleased[id] = true
-		} else if intent.Version <= throughVersion && !isCovered[id] {
+		case intent.Version > throughVersion || isCovered[id]:
+		case last.undecidedThrough[id] >= ownVersion:
+			r.undecidedIDs, isCovered[id] = append(r.undecidedIDs, id.Low), true
+		default:
 			r.queries, isCovered[id] = append(r.queries, &decisionQuery{intent: intent}), true
 		}
 	}
@@ -93,6 +110,11 @@ func (w *LockWaiter) startRound(queue *orderQueue) {
 	} else {
 		r.reviewQueries()
 	}
+}
+
+// findOwnVersion returns the version of the intent of release, which may be nil. Without one, it is above every version.
+func findOwnVersion(table *txntable.Table, release *pb.TxnResolution) uint64 {
+	return cmp.Or(table.FindIntent(release.GetParticipant().GetKey(), release.GetAttempt().ID()).GetVersion(), math.MaxUint64)
 }
 
 // findTable returns nil unless the node leads the partition.
@@ -124,7 +146,7 @@ func (r *orderRound) receiveDecision(query *decisionQuery, response *pb.Response
 		return
 	}
 	if intent := query.intent; response.Version == 0 {
-		r.undecidedIDs = append(r.undecidedIDs, intent.Attempt.IdLow)
+		r.undecidedIDs, r.queue.undecidedThrough[intent.Attempt.ID()] = append(r.undecidedIDs, intent.Attempt.IdLow), r.lastVersion
 	} else {
 		r.steps = append(r.steps, orderedStep{throughVersion: txntable.GetPrecedingVersion(intent), release: &pb.TxnResolution{
 			Kind: pb.TxnResolution_KIND_RELEASE, Attempt: intent.Attempt, Participant: txntable.DescribeHolder(intent).Participant, CommitVersion: response.Version,

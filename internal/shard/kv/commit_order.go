@@ -48,8 +48,9 @@ func (e *Evaluator) checkArrivalOrder(write *Write, partitions keys.Range) *pb.F
 	return e.checkOrder(write, partitions, uint64(e.answeredVersion))
 }
 
-// checkOrderBeforeEvaluation covers loads, and the expiries that write would log. It also covers
-// a prepare behind an overdue intent, because the locks of its commit might stay as long as that.
+// checkOrderBeforeEvaluation covers loads, and the expiries that write would log. It also covers a prepare behind an
+// intent whose home must be unavailable, because its own locks would stay as long. Under a mere overload that
+// must not happen, since a prepare that waits leaves its coordinator's window.
 func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
 	if len(write.watched) == 0 || !e.txns.HasLocks() {
 		return nil
@@ -58,7 +59,7 @@ func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
 	for index := range write.watched {
 		fetched := &write.watched[index]
 		if isLoad || e.records.get(fetched.hashedKey, &fetched.record).isExpired(e.entry.LogTime) ||
-			isPrepare && index == 0 && e.hasIntentBefore(fetched.key, e.entry.LogTime.Add(-txntable.OverdueAge)) {
+			isPrepare && index == 0 && e.hasIntentBefore(fetched.key, e.entry.LogTime.Add(-pb.TxnAttemptLifetime)) {
 			if failure := e.checkArrivalOrder(write, keys.GetPartitionRange(fetched.key)); failure != nil {
 				return failure
 			}

@@ -14,8 +14,8 @@ import (
 const (
 	// maxBlockerCount bounds the intents that one request waits for at a time.
 	maxBlockerCount = 64
-	// OverdueAge is the age in log time at which an intent has probably lost its coordinator.
-	OverdueAge = 500 * time.Millisecond
+	// An intent of overdueAge in log time has probably lost its coordinator.
+	overdueAge = 500 * time.Millisecond
 )
 
 // Blockers lists, without duplicates, some of the intents whose locks a request has met.
@@ -31,7 +31,7 @@ func (b *Blockers) addIntent(intent *statepb.TxnIntent) (hasRoom bool) {
 // IsSufficient reports whether a request for many partitions need not look for the locks of later ones.
 // Behind an overdue intent it must, so that all those of a dead coordinator are resolved in parallel.
 func (b Blockers) IsSufficient(logTime ids.Timestamp) bool {
-	return len(b) > 0 && logTime.Sub(ids.Timestamp(b[0].LogTimeMicros)) < OverdueAge
+	return len(b) > 0 && logTime.Sub(ids.Timestamp(b[0].LogTimeMicros)) < overdueAge
 }
 
 // NewFailure returns nil if b is empty.
