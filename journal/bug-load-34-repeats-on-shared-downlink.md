@@ -1,7 +1,6 @@
 # LOAD-34: on a slow downlink that all nodes share, clients repeat most writes
 
-This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
-What is left is the closure of a connection after 4 s of silence, which `TestKnownBugLongSilenceOfSharedDownlinkRepeatsWrites` shows. Each attempt below to postpone it prolonged an ordinary fault, so no fourth was made.
+The first sections describe 7502f6a, whose relays and probes [home gateways](home-gateways.md) have replaced. The [last](#the-cause-was-the-packets-not-the-repeats) has the fix and the present figures.
 
 **Found by** the model tester of afc3444, on real processes. Eight Go clients sent 32,000 increments, and all responses shared
 600 kbit/s for 11 s. They sent 13,870 to 27,976 repeats, and up to 1,697 writes ended as unknown. Before that commit, they sent
@@ -88,3 +87,28 @@ Three nodes, eight clients, 48,000 writes at 3,000/s with a timeout of 10 s, and
 | None for 4 s: slowest write | 4.2, 4.7; 4.8 s | 0 | 0 |
 
 It prolonged no outage, and saved some repeats, but as many requests failed, or more. These links stay saturated for longer than the timeout, and a response that cannot cross one in time leaves its write unknown whatever the client does. At 600 kbit/s no connection was closed at all, and the repeats were the tenth that the budget allows.
+
+## The cause was the packets, not the repeats
+
+All four attempts treated the repeats. But why was the link saturated? 3,000 responses a second are about 500 kbit/s. Each client sent 375 requests a second, mostly one in a packet, and each packet cost the downlink an acknowledgement and a packet of responses: by calculation, five times their bytes.
+
+A client now measures how long its responses queue, from the node's clock in each batch, and gathers requests for that long, up to 100 ms and a sixteenth of their timeout (`client/downlink.go`). A request that has just been answered bounds that delay, so a step of either clock is no queue. Batches that fill a packet, as those of large reads do, cause no delay.
+
+Three nodes, eight clients, 45,000 increments at 3,000/s, a timeout of 10 s, and `tbf` on the clients' downlink for 11 s. Three runs each, on shared cores:
+
+| Downlink and queue | Attempts a write, before; after | Unknown, before | After | Slowest write, s |
+|---|---|---|---|---|
+| 900 kbit/s, 0.2 s | 1.12 to 1.28; 1.000 | 805, 0, 0 | 0, 0, 0 | 6.3 to 10; 0.17 |
+| 600 kbit/s, 2 s | 1.05 to 1.15; 1.000 | 0, 0, 0 | 0, 0, 0 | 6.4 to 9.0; 0.21 |
+| 600 kbit/s, 0.2 s | 1.23 to 1.31; 1.000 | 1,553, 384, 894 | 0, 0, 0 | 10; 0.24 |
+| 300 kbit/s, 0.5 s | 1.21 to 1.26; 1.20 to 1.34 | 2,789, 2,738, 2,305 | 1,205, 2,119, 1,523 | 10; 10 |
+| 300 kbit/s, 0.05 s | 1.47 to 1.57; 1.61 to 1.65 | 2,446, 1,873, 1,813 | 2,293, 1,817, 1,699 | 10; 10 |
+| None for 4 s; two runs before | 1.52 to 1.53; 1.39 to 1.52 | 0, 0 | 0, 0, 0 | 4.4 to 4.5; 4.4 to 4.5 |
+
+| Variant | Result |
+|---|---|
+| A fixed delay of 50 ms, as a bound on the gain | The same at 600 kbit/s. At 300 kbit/s still 783 and 1,117 unknown |
+| The queue must stand for 100 ms, not 50 | 600 kbit/s had 1.03 to 1.16 attempts: the first burst never drained. Pings also still waited for the batch then |
+| Repeats spend the budget once a second node has been left, and need a prompt alternative | 1.36 attempts in the fifth row, but 806 to 3,794 unknown at 300 kbit/s. Dropped, since it would slow the escape from two faults |
+
+**The limit.** At 300 kbit/s the responses alone need 1.7 times the link, so it must drop packets for as long as the load lasts. TCP then shares it unevenly, and a connection that loses a few retransmissions in a row is silent for seconds, like a failed one. Staying leaves its writes unknown, and leaving repeats them. What was not tried is a limit on a client's requests in flight that follows this queue: that would turn some of those writes into rejected ones.

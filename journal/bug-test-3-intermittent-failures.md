@@ -74,3 +74,17 @@ The crash is Go's, and [the one test that met it](test-reliability.md) had alrea
 
 **Cost of the earlier probe of a stalled relay.** A model tester overloaded 400 clients on a crowded machine, in 23 trials with it and 23 without.
 They sent 217,736 probes instead of 185,721, and dialed 14,001 times instead of 8,836. The highest count of attempts for each request was 1.41 instead of 1.45.
+
+## Later causes
+
+**`TestRelayedSaleSurvivesFault/leader_killed`: fixed.** Seeds 23 and 100 of 100 took 0.52 and 0.56 s, against 0.25. A trace of Raft's messages showed one follower that ignored every pre-vote. It had learned of the crash on its own connection to the leader, and then read the leader's last append from the other, which renewed the lease. Real connections allow that order too. When its turn to campaign comes, a follower now forgets the leader again if that node is still down, and has sent nothing since 10 ms after the notice. `TestLastAppendOfKilledLeaderDoesNotDelayAnElection` measures 474 and 621 ms without that, and allows 150.
+
+**`TestCopiesOfLargeRecordsStayWithinCollectorLimit`: fixed.** Its limit is 410 MiB. A sampler in the node showed that the peaks came as 4,000 callers began: memory outside the heap, which includes their stacks, grew from 53 to over 100 MiB. Nothing paces that, and the throttle's margin was 43 MiB. Two copies at a time, on shared cores with a load average of 60 to 200:
+
+| Throttle | Runs | Peak RSS, MiB |
+|---|---|---|
+| Unchanged | 36 | 373 to 405, and once 427 |
+| gRPC's encodings are allocated under its mutex, so that no crowd of calls passes it first | 20 | 376 to 401 |
+| And a margin of at least 80 MiB | 24 | 339 to 380 |
+
+The first change was the first guess, and these runs show no gain from it. It stays because it bounds what the margin must cover. The margin changes only nodes with a budget below about 900 MiB.
