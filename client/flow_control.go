@@ -12,7 +12,7 @@ func (c *call) getTimeout() time.Duration { return c.deadline - c.start }
 
 func (c *call) getFlow() retry.Flow {
 	return retry.Flow{
-		Shard: c.GetShardID(), IsWrite: c.Request.IsWrite(),
+		Shard: c.GetShardID(), IsWrite: c.Request.IsWrite(), IsInDoubt: c.retry.IsInDoubt(),
 		IsCostly:     c.Request.Kind().ReadsRange || c.RequestBytes >= admission.MinLargeWriteBytes,
 		TimeoutClass: retry.GetTimeoutClass(c.getTimeout()),
 	}

@@ -10,6 +10,9 @@ type Class uint8
 const (
 	SmallWrites Class = iota
 	LargeWrites
+	// InDoubtWrites are small, and may have applied. A refusal would end them as unknown, so in a
+	// sender they wait behind no backlog of new writes. A leader serves them as SmallWrites.
+	InDoubtWrites
 	CheapReads
 	CostlyReads
 	// UrgentRequests finish work that has been admitted. They need no credit, and no queue refuses them.
@@ -23,8 +26,16 @@ const (
 	maxCheapKeyCount   = 128
 )
 
-// IsWrite reports whether c is SmallWrites or LargeWrites.
-func (c Class) IsWrite() bool { return c <= LargeWrites }
+// IsWrite reports whether c is a class of writes that need admission.
+func (c Class) IsWrite() bool { return c <= InDoubtWrites }
+
+// ForAttempt returns the class in a sender of an attempt of class c.
+func (c Class) ForAttempt(isInDoubt bool) Class {
+	if c == SmallWrites && isInDoubt {
+		return InDoubtWrites
+	}
+	return c
+}
 
 // GetClass returns the class of request, whose Item.GetSize is size.
 func GetClass(request *pb.Request, size int) Class {

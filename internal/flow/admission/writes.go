@@ -28,6 +28,8 @@ type EncodedWrite struct {
 	RemainingMs uint32
 	// IsLate says that the write has waited to be read.
 	IsLate bool
+	// IsInDoubt is that of its WriteID.
+	IsInDoubt bool
 	// Transit has been deducted from RemainingMs.
 	Transit time.Duration
 }
@@ -41,7 +43,7 @@ func (w EncodedWrite) IsStale() bool {
 }
 
 // GetClass returns the write's class.
-func (w EncodedWrite) GetClass() Class { return GetWriteClass(w.Size) }
+func (w EncodedWrite) GetClass() Class { return GetWriteClass(w.Size).ForAttempt(w.IsInDoubt) }
 
 // GetTimeout returns the timeout by which a Backlog would judge the write.
 func (w EncodedWrite) GetTimeout() time.Duration {

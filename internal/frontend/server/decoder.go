@@ -221,7 +221,7 @@ func (d *batchDecoder) shedRequest(element rpc.Field, transit, now time.Duration
 	}
 	failure := admission.ExpiredFailure
 	if remainingMs, isExpired := admission.DeductTransit(write.RemainingMs, transit); !isExpired {
-		write.Key, write.RemainingMs = first.Key, remainingMs
+		write.Key, write.RemainingMs, write.IsInDoubt = first.Key, remainingMs, attempt.InDoubt
 		failure = d.shedWrite(write)
 	}
 	if failure != nil {

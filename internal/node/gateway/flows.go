@@ -83,7 +83,7 @@ func (t *flowTable) getFlow(key flowKey) *flow {
 			t.initialPools[key.node] = &credit.InitialPool{}
 		}
 		initialCost := credit.InitialCost
-		if key.node == t.self && (key.class == admission.SmallWrites || key.class == admission.CheapReads) {
+		if key.node == t.self && key.class != admission.LargeWrites && key.class != admission.CostlyReads {
 			initialCost = credit.LocalInitialCost
 		}
 		f = &flow{flowKey: key, window: t.initialPools[key.node].NewWindow(initialCost)}
@@ -100,7 +100,7 @@ func (t *flowTable) admitCalls(f *flow, calls []replica.Call, now time.Duration)
 			c.cost, f.offeredCount = int32(c.computeCost()), f.offeredCount+1
 		}
 	}
-	if f.class == admission.SmallWrites && calls[0].(*call).creditWait > 0 {
+	if (f.class == admission.SmallWrites || f.class == admission.InDoubtWrites) && calls[0].(*call).creditWait > 0 {
 		f.window.ExpectBacklog()
 	}
 	for isDue := now >= f.nextSendTime && !f.hasBacklog(); isDue && len(calls) > 0 && f.window.GetFreeCost() > 0; {

@@ -189,6 +189,7 @@ func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
 	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
 	for name, change := range map[string]func(*admission.EncodedWrite){
 		"another class":      func(w *admission.EncodedWrite) { w.Size = admission.MinLargeWriteBytes },
+		"a write in doubt":   func(w *admission.EncodedWrite) { w.IsInDoubt = true },
 		"a longer timeout":   func(w *admission.EncodedWrite) { w.RemainingMs = 10_000 },
 		"a stale generation": func(w *admission.EncodedWrite) { w.Generation = 2 },
 	} {
@@ -203,4 +204,17 @@ func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
 	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
 	write.Transit, write.IsLate = 0, true
 	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
+}
+
+func TestWriteInDoubtWaitsBehindNoBacklog(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	fresh, inDoubt := newPut(2, "b"), newPut(3, "c")
+	fresh.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: 2, Watermark: 1, DeadlineMicros: 1}
+	inDoubt.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: 1, Watermark: 1, DeadlineMicros: 1, InDoubt: true}
+	f.submit(fresh, inDoubt)
+	forward := f.takeMessage(1).Forward
+	require.Len(t, forward.Requests, 1)
+	require.Equal(t, "c", string(listRequests(forward)[0].FirstKey()))
+	require.Positive(t, forward.InFlightCost, "it still takes credit")
+	require.Empty(t, f.sent)
 }

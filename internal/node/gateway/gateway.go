@@ -136,7 +136,8 @@ func (g *Gateway) execute(requests kv.RequestBatch, source origin, transit time.
 	for index, flat := range requests.FlatWrites {
 		c := &storage[index]
 		c.origin, c.RequestHeader, c.write, c.size = &source, flat.RequestHeader, flat.Write, replica.EstimateSize(flat.Write)
-		if c.class = admission.GetWriteClass(c.size); c.deductTransit(transit) {
+		_, _, isInDoubt := flat.Write.GetAttempt()
+		if c.class = admission.GetWriteClass(c.size).ForAttempt(isInDoubt); c.deductTransit(transit) {
 			calls = append(calls, c)
 		}
 	}
@@ -147,7 +148,7 @@ func (g *Gateway) execute(requests kv.RequestBatch, source origin, transit time.
 			continue
 		}
 		c.size, request.RemainingMs = replica.EstimateSize(request), c.RemainingMs
-		c.class = admission.GetClass(request, c.size)
+		c.class = admission.GetClass(request, c.size).ForAttempt(request.WriteID().GetInDoubt())
 		if !request.IsTxnStep() || !g.Transactions.LockWaiter.TakeStep(c.describeForLockWaiter()) {
 			calls = append(calls, c)
 		}

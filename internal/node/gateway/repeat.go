@@ -19,7 +19,7 @@ func (c *call) prepareRepeat() {
 	}
 	// The call's sender may still read its message.
 	c.message, c.write = c.Request().CloneVT(), nil
-	c.message.WriteID().InDoubt = true
+	c.message.WriteID().InDoubt, c.class = true, c.class.ForAttempt(true)
 	source := *c.origin
 	source.responder = inDoubtResponder{c.responder}
 	c.origin = &source

@@ -27,9 +27,9 @@ const (
 
 // Flow is the requests that a shard admits or refuses together.
 type Flow struct {
-	Shard             ids.ShardID
-	IsWrite, IsCostly bool
-	TimeoutClass      uint8
+	Shard                        ids.ShardID
+	IsWrite, IsCostly, IsInDoubt bool
+	TimeoutClass                 uint8
 }
 
 // GetTimeoutClass is equal for timeouts within a factor of four. A node refuses short timeouts first.

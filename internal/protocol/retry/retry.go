@@ -62,6 +62,9 @@ func (s *State) BeginAttempt() (inDoubt bool) {
 	return s.inDoubt
 }
 
+// IsInDoubt reports whether an attempt that has ended may still apply.
+func (s *State) IsInDoubt() bool { return s.inDoubt }
+
 // GetAttemptTimeout returns how long the current attempt may stay unanswered.
 // It doubles with each attempt, so that a slow shard eventually gets to answer.
 func (s *State) GetAttemptTimeout(first time.Duration) time.Duration {
