@@ -14,6 +14,8 @@ const (
 	// A queue stands if every batch of a queueWindow has waited in it for minStandingDelay.
 	queueWindow, minStandingDelay = 50 * time.Millisecond, 20 * time.Millisecond
 	maxDownlinkBatchDelay         = 100 * time.Millisecond
+	// decayWindowCount windows are the time constant of the delay's fall.
+	decayWindowCount = 16
 	// A batch of packetBytes gains nothing from growing. A response has about responseBytes beside its records.
 	packetBytes, responseBytes = 1400, 20
 )
@@ -59,7 +61,7 @@ func (m *downlinkMeter) recordBatch(batch *pb.ResponseBatch, isLast bool, now ti
 		return
 	}
 	// The delay falls slowly, because the queue that it has drained would return at once.
-	m.batchDelay -= m.batchDelay / 16
+	m.batchDelay -= m.batchDelay * min((now-m.windowStart)/queueWindow, decayWindowCount) / decayWindowCount
 	if m.minLag-m.baseLag >= minStandingDelay && !fillsPacket(batch) {
 		m.batchDelay = min(max(m.batchDelay, m.minLag-m.baseLag), maxDownlinkBatchDelay)
 	}

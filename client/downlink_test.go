@@ -46,6 +46,11 @@ func TestRequestsGatherOnlyWhileResponsesQueue(t *testing.T) {
 	require.Equal(t, maxDownlinkBatchDelay, m.getBatchDelay())
 	m.receiveBatches(4*time.Second, time.Millisecond)
 	require.Equal(t, minBatchDelay, m.getBatchDelay(), "after the queue has drained")
+
+	m.receiveBatches(120*time.Millisecond, 2*time.Second)
+	m.now += time.Second
+	m.receiveBatches(10*time.Millisecond, time.Millisecond)
+	require.Equal(t, minBatchDelay, m.getBatchDelay(), "after an idle second")
 }
 
 func TestQueueOfLargeResponsesDelaysNoRequest(t *testing.T) {
