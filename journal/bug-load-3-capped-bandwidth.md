@@ -1,6 +1,6 @@
 # LOAD-3: a leader without bandwidth kept its shards
 
-This describes 7502f6a. [Home gateways](home-gateways.md) have replaced its relays and probes, and that file has the present figures.
+The first sections describe 7502f6a, whose relays and probes [home gateways](home-gateways.md) have replaced. The [last](#behind-home-gateways) has the present figures.
 
 **Found by** the model tester `pause`: `pause/lossy-node-at-cutover.sh` with `FAULTS=limit300kbit:L`.
 
@@ -80,3 +80,19 @@ The failed fix made a relay the last choice for 10 s, across redials, once it ha
 | With that and the failed fix | 6 of 64 | 8,473 | 13 of 32, in a first version |
 
 The machine's load varied, and these runs are too few to rank the clients. They show no gain, so the fix was dropped. Leaving a congested peer out of the advice was not tried.
+
+## Behind home gateways
+
+Five nodes, 400 clients and 7,000 writes/s on four reserved cores, with a fault of 4 s at a split into 8. A client that recorded each attempt and ping showed two causes.
+
+**The pings were not late.** The capped node's queue of 100 ms answered them in 110 to 125 ms, just below the threshold, while its forwards waited for seconds in its own sockets. A lower threshold would also drive clients off a gateway that is only short of CPU, and put their writes in doubt. The kernel tells the two apart: it acknowledges within about 40 ms whatever the process does. So a path is congested if both the ping and the kernel's round trip have waited 60 ms. A client leaves it for one that is four times as fast, and repeats what has waited there for 0.5 s.
+
+**BBR outlasted the fault.** The worst trials had a healthy gateway hold writes for 3 to 10 s. It had been the capped node of an earlier trial. `ss` showed its connection to the leader paced at 127 kbit/s with a gain of 1, which is BBR's state for a policed link, 30 s after the cap. The same socket had measured a delivery rate of 500 Mbit/s. A node now restarts BBR on a peer connection that has lost nothing for 250 ms, and delivers eight times as fast as it paces. Connections to clients are not checked.
+
+| Leader capped at 1 Mbit/s | Trials over 2 s | Median; slowest, s |
+|---|---|---|
+| Unchanged | 2 of 6 | 1.8; 10, with 849 failed writes |
+| Clients leave a congested path | 2 of 18 | 1.4; 5.9 |
+| And BBR restarts, and the socket is sampled at each check | 0 of 24 | 1.3; 2.0 |
+
+With the last build, a leader or a gateway that lost 40% of its packets took at most 2.0 and 1.4 s, in four trials each. A capped gateway took 2.3 s in one of four: that client sent too few segments for the kernel's mean to rise. It now adds the mean's deviation, which follows within two.

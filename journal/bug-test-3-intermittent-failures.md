@@ -88,3 +88,7 @@ They sent 217,736 probes instead of 185,721, and dialed 14,001 times instead of 
 | And a margin of at least 80 MiB | 24 | 339 to 380 |
 
 The first change was the first guess, and these runs show no gain from it. It stays because it bounds what the margin must cover. The margin changes only nodes with a budget below about 900 MiB.
+
+After the first fix, seeds 1 to 400 of `leader_killed` pass.
+
+**`TestPacketLimitCausesNoCollapse`: no longer reproduces.** Seeds 1 to 400 pass. Seed 2 already passed before these fixes, with 88 writes/s: a seed replays only on its own commit, and its miss there was not traced.

@@ -98,6 +98,8 @@ The medians cross at about 256 clients, which is the bound. It was not measured 
 
 ## Lossy and capped nodes behind gateways (open)
 
+[LOAD-3](bug-load-3-capped-bandwidth.md#behind-home-gateways) has the later traces and fixes, and [LOAD-34](bug-load-34-repeats-on-shared-downlink.md#the-cause-was-the-packets-not-the-repeats) those of a shared downlink.
+
 LOAD-3's simulation passes, but real processes do not. Five nodes that each receive 9,000 packets a second, 400 clients, 7,000 writes/s, and one fault of 4 s at a split into 8. Cells are each trial's slowest write, in seconds.
 
 | Fault | 7502f6a | Now, with the first change below | Now, three clusters on the six cores |

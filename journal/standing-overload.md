@@ -93,8 +93,43 @@ The first column includes the refusal of stale writes, which was not measured al
 - Refusals end within 50 ms of an overload again, not 270. A queue in an overload keeps only what it has lately sent in 150 ms, so no surplus is left to refuse. The rule of the leader's long queue is deleted.
 - A backlog is an overload after the whole timeout again, not nine tenths. That also restores the test of a transaction without a timeout.
 
+## The stalls were flushes
+
+The limit above was a **wrong guess** too. A thread of real-time priority on each core, which recorded every late wake-up, showed that the host seldom stalled: at most 42 ms in a run with 4,152 unknown writes. Every burst of those lay near a collection on the leader, but that was **wrong** as well: the leader collected every 0.6 s, for 25 ms of CPU.
+
+An execution trace showed the flush. Its sort ran for 55 ms on the leader and 58 ms on a follower at the same moment, since replicas fill their memory tables together. Go preempts only after 10 to 20 ms, so each step of a commit waited for such a slice. The refresh of the row cache did the same. Both now yield after 2 ms. The sort stops yielding once a scan waits for it.
+
+One-core nodes on tmpfs, 5,000 clients, 160,000 requests/s with 200 ms, on reserved cores of a busy machine. The two halves differ in their nodes, so they do not isolate the yields:
+
+| Build | Nodes; seconds | Requests/s | Unknown | Answered after 150 ms, per thousand |
+|---|---|---|---|---|
+| Unchanged, three runs | 6; 50, 18, 22 | 86,000; 85,000; 88,000 | 4,152; 2,429; 1,064 | 7.2; 6.8; 5.4 |
+| A target latency of a sixth of the timeout | 6; 22 | 73,000 | 137 | 2.3 |
+| And a margin of five eighths, and half the waits | 6; 22 | 69,000 | 10 | 2.8 |
+| And a tenth | 6; 22 | 58,000 | 13 | 1.4 |
+| Unchanged; saturated drivers | 7; 15 | 81,000 | 95 | |
+| Flushes yield | 7; 30 | 105,000 | 19 | 2.2 |
+| And five eighths | 7; 30 | 96,000 | 1 | 3.3 |
+| And a quarter, not a third | 7; 30 | 97,000 | 3 | 0.9 |
+
+The quarter was kept and the margin left at half, because only the quarter shortened the tail.
+
+**The limit.** Three runs of five minutes had 3, 5 and 1 bursts of unknown writes, and no wake-up was over 20 ms late: these are not the host's. In a typical one, a write waited 21 ms in its client, reached its gateway at 30 ms and its leader at 69, and left the leader at 180 and the gateway at 203. A trace of one such burst showed a collection (22 ms), an apply (22 ms) and a flush's page faults (30 ms) within 170 ms on the leader's one core. No single cause is left, and each row above that allows less in flight pays with goodput: a tenth served 72%, and still had 13.
+
+## Unknown writes with 10 s
+
+Five minutes had 207 to 476 of them, and a split 10 s into the overload 2,288 to 6,202. A trace showed that nearly none was in flight at its deadline. Each was in doubt, as after a change of gateway or a cutover, and its retries were then refused like any new write until it timed out. Such writes now have their own flow in the gateway and in the client, with credit but behind no backlog. The split then left 162, 69 and 4. Those were in flight for their last 0.6 to 2 s, on drivers that ran 3 to 7 s late.
+
+A client that is short of CPU also ran its last retry 30 ms before the deadline. That now ends as rejected. It was not measured alone.
+
+## Three runs of each
+
+[Performance](../docs/performance.md#overload-and-memory) has the figures. The runs with 200 ms had 8 nodes and 7 cores of drivers, two clusters at a time on an idle machine, and carried the trace above. Their closed loops served 70,000/s while the host took 0.65 cores, and the overloads 81,000 to 87,000/s while it took at most 0.13. So those shares are too high, and the load was about 1.7 times what was served.
+
+The short runs had 6 nodes and 5 cores of drivers, and a closed loop of 90,000/s. A split does not add capacity there, because all nodes are gateways at over 80% of their cores. For the same reason, a closed loop of unary calls gets only 56,000/s, and 180,000/s is more than the whole cluster can refuse. The naive, old and unary rows predate the flow of writes in doubt.
+
 ## What remains
 
-- The current code was not run for five minutes, three times, or with TLS. One run with 10 s had a p50 of 30 ms, against 16, from 3 s after the overload; that was not traced.
+- No standing overload was run with TLS.
 - A write that waits in a running fetch is refused only when that ends, which the simulation showed to be up to 30 ms too late.
 - Unary calls beyond about seven times a node's capacity cost it more to refuse than it has.
