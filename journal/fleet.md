@@ -119,3 +119,16 @@ At 9f1f39bc, with a round trip of 4 ms and 0.5 cores stolen on average, one run 
 The question: do the directory, placement and clients hold at the full size, where a node has 30 replicas but a client 970 leaders? 240 machines found the limits of a node, and cannot show those of the cluster. One cluster runs 750,000 and 1,000,000 writes/s, and then 500,000 with 30 on-sales and the loss of the system leader's zone. That step is last, because it destroys the zone.
 
 Only 500 machines were available. So 485 nodes take the same load for each machine: 242,500 writes/s with 15 on-sales, after steps of 1.5 and 2 times that rate. **1,000 machines have not run.**
+
+At 76cad195, one run of each. `cluster init` took 5.7 s, and the hosts took 0.04 to 0.19 of a core on average.
+
+| Load | Failed or unknown | A machine's busy share; its node's |
+|---|---|---|
+| 363,750 writes/s for 25 s | 0 of 9.6 million | 0.57; 0.29 |
+| 485,000 writes/s for 25 s | 0 of 12.9 million | 0.60; 0.31 |
+| 242,500 writes/s, 15 on-sales, and after 80 s the zone's loss | **1,276,041** of the sales' 7.4 million, in 13 sales; **110,278** of 28 million others | 0.62; 0.28 |
+
+- The directory and the clients held. Twice the load cost a machine only a seventh more, so the rounds do their work. The slowest driver's p99 was 6 and 10 s in the first two steps, which is untraced: the pool delays the first packet to a peer in clusters of this size, and some machines had over 0.4 of their core stolen.
+- **An on-sale of 5,000/s is more than a machine of one core can receive there.** Its 64 clients have different gateways, so nothing batches their requests. The tunnel and the host then left each of its three nodes 0.2 to 0.3 of a core. Two sales shared one voter set. Placement now split and moved them, but their goodput was near zero for 15 to 20 s first, and some of the children's new nodes starved in turn. That is SURGE-7. The same sales failed nothing on 66 machines, where a gateway serves several of their clients.
+- Not built: choosing a sale's gateways from a few nodes, which would batch its requests at the price of a dial during the surge.
+- After the zone's loss, 74 shards did not serve at the first reading, 7 s later, and 18 at the next. A quarter of the replicas had been rebuilt after 68 s.
