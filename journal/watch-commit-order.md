@@ -25,7 +25,8 @@ Only the last was built.
 In a watched partition, a write may not pass an intent that existed when it arrived, unless the home has since said that it is undecided.
 Its node releases a committed one first. A query neither waits nor aborts, so it closes no cycle.
 
-- **A prepare does not ask; its release does,** about the intents with lower versions. Whatever had committed when the transaction was sent is among those. Releases mostly arrive in that order, and no caller waits for them. A prepare asks only behind an intent of 500 ms, since an unavailable home would otherwise collect committed locks behind it.
+- **A prepare does not ask; its release does,** about the intents with lower versions. Whatever had committed when the transaction was sent is among those. Releases mostly arrive in that order, and no caller waits for them. A prepare asks only behind an intent of 10 s, since an unavailable home would otherwise collect committed locks behind it.
+- **An intent whose prepare was still unanswered holds nothing back.** It cannot have committed.
 - **A conflict does not ask.** It has no event.
 - **A partition's waiters go in rounds:** queries, then one sorted batch. If each release waited for its predecessor's, a hot counter would get one release for each commit.
 - **An expiry waits for the intents from before it.** No request exists that could ask, so an abandoned intent delays it until the sweeper aborts that, after 4 to 5 s. An earlier abort would also hit live transactions on slow links.
@@ -34,7 +35,7 @@ Its node releases a committed one first. A query neither waits nor aborts, so it
 
 ## What it does not order
 
-Two transactions whose calls overlap, and that share no key in the partition, come in the order of their prepares if both have committed
+Two transactions whose calls overlap, and that share no key in the partition, can come in the order of their prepares if both have committed
 by the first release. If the one that prepared first then read the other's write in another partition, that is not their serial order.
 Sorting by commit version would fix that case, but breaks real time unless every prepare asks too, and still misses a dependency
 through a client. An exact order needs a step in each participant between the last lock and the commit, or locks on partitions.
@@ -49,7 +50,7 @@ from its answer, or from the first read of any of its writes. Without the fix, t
 
 ## Measured
 
-`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --duration 8s`, in /dev/shm on reserved cores of a busy machine. The builds alternated. No run had a violation or a failed request.
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --duration 8s`, in /dev/shm on reserved cores of a busy machine. The builds alternated, and "after" is the first version, 1f18ef0a. No run had a violation or a failed request.
 
 | Further flags | Build | Write p50; p99 (ms) | Lag p99 (ms) | Servers' us a write |
 |---|---|---|---|---|
@@ -57,3 +58,29 @@ from its answer, or from the first read of any of its writes. Without the fix, t
 | | after | 9.8, 9.7, 9.6; 25, 18, 20 | 11, 8.6, 11 | 318, 298, 328 |
 | `--cores-per-node 2 --no-split --mix checkout-one-counter --rate 4000 --watchers 1` | before | 5.9, 5.9; 13, 12 | 4.3, 8.5 | 405, 426 |
 | | after | 5.9, 3.5; 12, 11 | 7.7, 7.5 | 417, 531 |
+| `--cores-per-node 2 --watchers 1024`: 60,000 plain writes/s and a split | before | 6.2, 5.7, 5.4; 19, 16, 16 | 9.8, 6.9, 7.6 | 44, 47, 39 |
+| | after | 4.2, 5.6, 4.5; 14, 18, 17 | 6.7, 9.2, 7.2 | 43, 45, 42 |
+| `--cores-per-node 3 --no-split --mix checkout --rate 15000 --initial-parts 3 --surge-at 2s` | before | 21, 13, 11; 90, 54, 25 | | 362, 339, 346 |
+| | after | 17, 11, 12; 94, 52, 23 | | 366, 335, 356 |
+| The same with `--watchers 1024`, which saturates the cores | before | 111, 42, 32; 328, 246, 221 | 99, 80, 82 | 398, 407, 384 |
+| | after | 118, 161, 377; 795, 1,024, 1,778 | 132, 176, 75 | 466, 498, 500 |
+| `--cores-per-node 3 --no-split --mix checkout-one-counter --rate 9000 --watchers 1` | before | 11, 10, 8.7; 79, 51, 44 | 22, 21, 20 | 313, 282, 297 |
+| | after, which applied only 5,700 to 6,200/s | 1,999, 1,597, 1,368; 3,441, 2,589, 2,654 | 109, 79, 66 | 412, 378, 398 |
+
+30,000 checkouts/s need eight cores a node, and have not been run again.
+
+## A watched hot counter (WATCH-4)
+
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --mix checkout-one-counter --rate 1500 --base-rate 500 --initial-parts 3 --watchers 1 --shard-size 16MiB --duration 22s --split-at 5s --faults kill-leader,pause` on crowded cores lost most of its goodput. The simulation counted the steps:
+
+| Change | Evidence | Gain |
+|---|---|---|
+| Unanswered prepares hold nothing back, and a round remembers the last one's releases, since responses precede the apply | 3,000 overlapping increments | queries 2,770 to 219; waits 2,967 to 2,653 |
+| A round does not wait for the last one's responses, which can hang at a former leader | the same | waits 2,513; queries 541 |
+| All those; an undecided answer also serves the releases of the intents before it; and a prepare asks behind an intent of 10 s, not 500 ms, because it leaves its coordinator's window when it waits | 9,000 increments, with a coordinator killed | steps 85,000 to 48,000; unwatched, 36,000 |
+
+That did not end the collapse. Side by side on crowded cores, the build before applied 1,469 and 819/s, and this one 382 and 197; at 1,200/s, 1,187 and 1,188 against 642 and 1,189.
+Unwatched, both builds collapse too once the cores are crowded enough. In a collapse, waits for the order and queries were about a tenth of the steps, and almost no write waited twice.
+Most steps were prepares that waited for locks, and their checks. So the likely cause is that a release which waits holds its locks for two more commits,
+and contention then feeds itself. Raising the limit of 1,024 reservations to 8,192 changed nothing. Not tried: putting a release into a running round
+without its failed evaluation, and keeping the prepares that wait for a reservation inside the coordinator's window.

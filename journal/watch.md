@@ -143,7 +143,7 @@ See [the order of transactions](watch-commit-order.md).
 
 ### Expiries under overload
 
-`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --watchers 1024 --mix mass-expiry --rate 20000 --disk-throttle 3MiB --duration 12s --request-timeout 2s` shows WATCH-2: expiries 3.6 and 3.8 s late at p99, with puts 19 and 116 ms behind their acknowledgements. The guess was that one fetch of due keys at a time loses against the writes. Eight at a time gave 2.9 and 3.5 s, and were not kept. Nor was evaluating due keys ahead of all fetched writes, which gave 2.9 and 3.1 s against 3.2 and 3.3 s. Writes paused for 1.4 to 2.7 s in these runs, so the queue before the disk must shrink first. An overload of two cores gave 0.85 s.
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --watchers 1024 --mix mass-expiry --rate 20000 --disk-throttle 3MiB --duration 12s --request-timeout 2s` shows WATCH-2: expiries 3.6 and 3.8 s late at p99, with puts 19 and 116 ms behind their acknowledgements. The guess was that one fetch of due keys at a time loses against the writes. Eight at a time gave 2.9 and 3.5 s, and were not kept. Nor was evaluating due keys ahead of all fetched writes, which gave 2.9 and 3.1 s against 3.2 and 3.3 s. Writes paused for 1.4 to 2.7 s in these runs, so the queue before the disk must shrink first. An overload of two cores gave 0.85 s. At 1f18ef0a the command gave 3.6 and 3.9 s, with pauses of 1.3 s.
 
 ## Remaining
 
