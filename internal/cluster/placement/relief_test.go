@@ -391,12 +391,10 @@ func TestSaturatedNodeSendsOneSnapshotForEachCoreOrAllUrgentOnes(t *testing.T) {
 	}
 }
 
-func TestLargeShardWithASlowVoterSplitsIntoChildrenThatCanMove(t *testing.T) {
-	m := newModel(7)
-	m.Nodes[1].Load.UnhealthyReason = "slow link"
-	m.addShard(150_000, 1, 2, 3)
-	m.Shards[0].Load.DiskBytes = 6 * childBytes
-	require.Equal(t, 6, m.decide()[0].PartCount)
+func TestSplitIsAsWideAsItsLeaderNeeds(t *testing.T) {
+	m := newModel(18)
+	m.addShard(250_000, 3, 1, 2)
+	require.Equal(t, 9, m.decide()[0].PartCount)
 }
 
 func TestQuietShardsWaitForTheMovesOfHotOnes(t *testing.T) {

@@ -63,7 +63,11 @@ func (r *reliefRound) splitHotShards(from *node) {
 	capacity := max(o.capacity, from.work[o.dimension]/maxSplitDemandRatio)
 	for _, s := range from.shards {
 		utilization, byteCount := s.getWorkOn(from)[o.dimension]/capacity, s.Load.GetDiskBytes()
-		if !s.canSplit() || utilization < childUtilization || utilization < maxShardUtilization && (byteCount < maxMovedBytes || o.isInferred) {
+		if !s.canSplit() || utilization < childUtilization || utilization < maxShardUtilization && byteCount < maxMovedBytes {
+			continue
+		}
+		// A follower's share would ask for too few children, and its capacity was not even measured.
+		if o.isInferred && (s.leader != from || utilization < maxShardUtilization) {
 			continue
 		}
 		hasRoom, spareCount := false, 0
@@ -75,9 +79,8 @@ func (r *reliefRound) splitHotShards(from *node) {
 			}
 		}
 		// Children cannot spread over a voter that is behind, and many on few nodes only lose batching.
-		// Those of a large shard must still be small enough to move soon.
 		if slices.ContainsFunc(s.voters, func(n *node) bool { return n != s.leader && n.isBehind() }) && o.dimension == requestCost {
-			hasRoom, utilization = hasRoom && s.getWorkOn(from)[requestCost] >= soleShardShare*from.work[requestCost], childUtilization
+			hasRoom, spareCount = hasRoom && s.getWorkOn(from)[requestCost] >= soleShardShare*from.work[requestCost], 0
 		}
 		if hasRoom {
 			r.startSplit(s, choosePartCount(utilization, byteCount, s.getMinPartCount(), spareCount), reliefReasons[o.resource])
