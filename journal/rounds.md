@@ -259,7 +259,7 @@ Three nodes on reserved cores of a busy machine, on tmpfs, with a log of each ad
 - A child's new leader began pacing with a trial of four times its interval, so it read nothing for 16 ms. A trial now has the interval itself. The later checks of the rate find the blocking callers that it misses.
 - The children's first flush, 0.3 s later, ran on one processor for 12 to 20 ms. A large flush now lifts that limit.
 
-With the first fix alone, four pairs gave 20, 14, 16 and 14 ms against 27, 11, 12 and 8. A round of 4 ms stays part of every pause.
+With the first fix alone, four pairs gave 20, 14, 16 and 14 ms against 27, 11, 12 and 8. With both, they gave 11.3, 11.2, 13.7 and 11.7 against 10.2, 12.8, 10.7 and 10.5. A round of 4 ms stays part of every pause. Blocking callers lost nothing by the shorter trial: 16 made 4,300 writes/s three times against 7502f6a's 4,000 to 4,100, and 512 made 77, 102 and 103 thousand against 68, 81 and 78.
 
 **A quiet neighbor.** The earlier test could not show a regression: its neighbor was led by another node, and shared the saturated driver. In six pairs it was worse twice and better four times. With six quiet shards from a driver of their own, two of which share the one core of a leader that is offered 220,000 writes/s, the regression is plain. Go polls the network only once its run queue is empty, which took 15 ms: 5 for the event loop, and the rest for one slice of fetches and its entries. A hold needs five such polls. Credits had lengthened that slice from 0.3 to 2.5 ms.
 
@@ -269,6 +269,7 @@ With the first fix alone, four pairs gave 20, 14, 16 and 14 ms against 27, 11, 1
 | Slice of 2.5 ms | 185, 166, 182, 141, 178, 178, 211, 143 | 89 to 126 |
 | 1.2 ms, with the faster heap growth below | 200, 109, 126 | 84 to 122 |
 | 0.8 ms | 111, 115 | 94, 99 |
+| 1 ms; 7502f6a beside it | 115, 150, 127; 174, 114, 115 | 99 to 108; 72 to 93 |
 | The loop yields between sockets | 319, 253, 261 | 123 to 143, with unknown writes |
 | The loop takes 16 sockets a turn instead of 64 | 254, 184 | 104, 110 |
 | The heap's goal grows 32 times as fast | 159, 231, 144 | 96 to 127 |
