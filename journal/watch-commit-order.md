@@ -67,6 +67,16 @@ from its answer, or from the first read of any of its writes. Without the fix, t
 | `--cores-per-node 3 --no-split --mix checkout-one-counter --rate 9000 --watchers 1` | before | 11, 10, 8.7; 79, 51, 44 | 22, 21, 20 | 313, 282, 297 |
 | | after, which applied only 5,700 to 6,200/s | 1,999, 1,597, 1,368; 3,441, 2,589, 2,654 | 109, 79, 66 | 412, 378, 398 |
 
+The last two cases ran again with the changes below, at 34dbf8b5, while the machine was less busy:
+
+| Case | Build | Write p50; p99 (ms) | Lag p99 (ms) | Servers' us a write |
+|---|---|---|---|---|
+| 15,000 watched checkouts/s | before | 16, 13; 70, 54 | 29, 15 | 400, 396 |
+| | first version | 15, 14; 44, 60 | 24, 21 | 418, 408 |
+| | 34dbf8b5 | 13, 15; 33, 39 | 17, 20 | 402, 413 |
+| 9,000/s on one watched counter | before | 7.8, 7.6; 21, 22 | 12, 11 | 339, 301 |
+| | 34dbf8b5, one run, all served | 59; 125 | 23 | 288 |
+
 30,000 checkouts/s need eight cores a node, and have not been run again.
 
 ## A watched hot counter (WATCH-4)
