@@ -48,7 +48,7 @@ The mark of an automatic boundary is in the applied state, not in the descriptor
 
 ## What sales leave behind
 
-The target was 200 sales with memory, descriptors and disk within 10% of before. Every sale of three runs (225, 112 and 90, each with a kill or pause) kept every hold and ended with the two shards of before. The resources miss the target. Memory and descriptors are those of the one node that never restarts.
+The target was 200 sales with memory, descriptors and disk within 10% of before. Every sale of three runs (225, 112 and 90, each with a kill or pause) kept every hold and ended with the two shards of before. The resources missed the target (MERGE-1). Memory and descriptors are those of the one node that never restarts.
 
 | Readings | Live heap, MB | Descriptors | Four disks, MB | Their stores, MB |
 |---|---|---|---|---|
@@ -65,7 +65,29 @@ Under load the log grows to its limit whatever the shards do, so the test now st
 | 7 MB | A catalog tombstone and a log group for each of the 52 shard IDs of a sale | **None**: about 70 KB a sale |
 | 176 descriptors | A merge links its parents' small tables, and nothing compacts an idle store for their number | The file caches. The count rose and fell in the second run |
 
-Not tried: deleting a tombstone once no message for it can arrive, and compacting a child's small tables. `TestKnownBugRetiredShardsLeaveTombstones` counts the tombstones (MERGE-1).
+### The causes
+
+Heap profiles of 200 more sales, and the list of open files, gave these. The first guess, that tombstones were most of it, was wrong: they were about 4 MB of the 23 by which the heap grew in 125 sales.
+
+| Growth | Fix | Alone |
+|---|---|---|
+| Tombstones and their log groups | [Two bits for each](tombstones.md) | 70 KB a sale become 13 bytes |
+| About 90 tables of under 1 KB, each with a descriptor: a range tombstone, an idempotency row, a piece of a cut. They overlap nothing, so Pebble never combines them | A store compacts each run of four or more whose mean is under 1 MiB. It first ingests copies of the run's first and last row, which overlap all of it | After 3 sales, 86 tables become 2 to 5 |
+| The log's cache, whose 160,000 runs kept dead groups, and the buffer of its largest batch | A log that is idle for 2 minutes drops both | 14 MB after 52 sales |
+| The log on disk, up to 2.5 GiB under any load | None. It falls to 32 MiB after about 2.5 idle minutes, and the earlier readings had not waited | |
+| The caches of rows and versions, up to `--cache-size` under any load; 18 MB after 150 sales | None. The test sets 1 MiB, so that they fill early | |
+| The system shard's last 2,048 splits and 8,192 events | None. They fill within 100 sales | |
+
+Failed: dropping only the truncated runs at the front of the cache, because a rewritten entry made its old run look live; and releasing the cache once, because the idle log's truncation then rewrote entries into it. Copying a small parent's rows in the merge was not built, as it would miss the tables of cuts and of idle flushes.
+
+Four nodes with 12 standing shards, on shared cores and tmpfs, a kill or a pause in each sale, and 3 idle minutes before each reading. All figures are sums over the nodes, but the last. Every sale kept every hold, and ended with the shards of before.
+
+| After sale | Descriptors | Disks, MB | Of that, stores | Resident, MB | Live heap, MB | That of the node that never restarts |
+|---|---|---|---|---|---|---|
+| 12 | 490 | 142.0 | 7.8 | 2,947 | 29.5 | 8.9 |
+| 212 | 509 | 147.9 | 13.6 | 3,061 | 35.4 | 15.2 |
+
+The live heap grows by 20% from sale 12, all of it on the node that led the system shard, and its profile shows the two histories. Keeping them encoded would save perhaps half, and was not tried. Resident memory mostly follows the collector's pacing.
 
 ## A stop beside a slow disk
 
@@ -99,6 +121,8 @@ On real processes, one node was stopped, and `strace` delayed each sync of anoth
 |---|---|
 | Before | 2.56 to 2.83, 2.32 to 2.63, 2.33 to 2.54 |
 | After | 0.79 to 0.93, 0.69 to 0.86, 0.68 to 0.78 |
+
+Without a fault, two shards of 1 GiB at 60,000 writes/s, on six cores and tmpfs, paused for 167, 165 and 96 ms before, and alternately for 106, 129 and 73 ms after.
 
 `TestMergeCycles -power-loss`, on ext4 images that drop unsynced writes, passed 403 merges and 15 reboots. Without the last round's file syncs, `TestCrashAtEachStepOfMerge` fails.
 
