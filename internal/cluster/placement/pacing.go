@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -34,8 +35,12 @@ type machine struct {
 	work              work
 }
 
-// getYieldingSlotLimit uses the mean delay of the machine's live nodes.
+// getYieldingSlotLimit uses the mean delay of the machine's live nodes. A machine without
+// headroom, as after the loss of a zone, sends one snapshot at a time, and receives one.
 func (m *machine) getYieldingSlotLimit() int {
+	if !slices.ContainsFunc(m.nodes, func(n *node) bool { return n.Health == Live && n.hasHeadroom() }) {
+		return 1
+	}
 	var totalSeconds, liveCount float64
 	for _, n := range m.nodes {
 		if n.Health == Live {

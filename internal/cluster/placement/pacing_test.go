@@ -63,6 +63,19 @@ func TestQueueingDelayLimitsRepairButNotRelief(t *testing.T) {
 	}))
 }
 
+func TestMachineWithoutHeadroomRepairsOneShardAtATime(t *testing.T) {
+	for utilization, expectedCount := range map[float64]int{0.5: minMachineMoveSlots, 0.8: 1} {
+		m := newModel(4)
+		for index := range 8 {
+			m.addShard(0, 1, 2, 3)
+			m.Shards[index].Load.DiskBytes = 16 << 20
+		}
+		m.Nodes[2].Health = Dead
+		m.Nodes[3].Load = &pb.NodeLoad{CoreUtilization: utilization, QueueingDelaySeconds: 1}
+		require.Equal(t, expectedCount, countActions(m.controller.Decide(time.Second, &m.Cluster), MoveReplica), utilization)
+	}
+}
+
 func TestReliefKeepsTheSystemLeader(t *testing.T) {
 	m := newModel(5)
 	m.addShard(300, 1, 2, 3) // the system shard, while it records a repair
