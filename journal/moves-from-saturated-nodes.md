@@ -31,14 +31,15 @@ The cluster serves about 220,000/s, so it drains 70,000/s at most. A backlog tha
 | No direct reads where a miss cannot be told | | Not measured alone. With all changes, nine children of 2 GiB left three saturated cores in 2.0 s |
 | All urgent moves start at once | Two waves | One. Before the first row, and on a disk that others saturated, it was worse: 410,134 failed |
 | Quiet shards wait for the running moves of far denser ones | Four of the first 13 moves were of quiet shards; three of 12 on separate machines | None, in placement's model |
-| Moves are urgent from a demand of 1.1 times what is served, not 1.25 | Three nodes served 125,000 of 150,000/s, and their paced moves took 15 to 19 s | Not measured alone |
-| A large shard with a lagging voter gets children of 512 MiB | That run had three of 700 MB | Six, in the model |
-| A shard splits if it takes 60% of the capacity that its node's peers showed | With four sales on separate machines, one leader moved 17 quiet shards away, and its sale split 24 s later | At once, in the model |
+| Moves are urgent from a demand of 1.1 times what is served, not 1.25 | Three nodes served 125,000 of 150,000/s, and their paced moves of 700 MB took 15 to 19 s | Not measured alone |
+| A shard splits if its leader needs 60% of the capacity that the node's peers showed | With four sales on separate machines, one leader moved 17 quiet shards away, and its sale split 24 s later | At once, in the model |
+| A machine without headroom sends one snapshot for repair or balance, and receives one | After the loss of a zone, about 20 repairs ran at once, and 289,000 requests failed | Shown only in the model |
 | A paced snapshot's window starts at 0.5 MiB, not 4 | See below | |
 
 ### Wrong guesses
 
 - **That the size of a job limited the stream**, since each waits for a turn. Rounds of 16 MiB and reads of 12 MiB were built in 37987dc9's series, and removed. Once nothing else yielded, the nine snapshots ended after 2.0 s with the old sizes, and after 2.0 to 3.5 s with larger ones, with or without a yield every 12 or 20 ms. The lowest second fell from 52,000 to between 15,000 and 37,000 writes. Those runs had nine nodes, 16 clients at 250,000/s, and a saturated driver.
+- **That a lagging voter had narrowed two splits to three and six children.** The first version of the split on an inferred capacity had: it let a *follower* ask, by its own smaller share. On an idle machine that build failed 826,379, 256,227 and 419,573 requests, and never drained: six children of 25,000/s saturate their new leaders, which are also gateways. The start commit had failed 347,370 and 803,621 on such a machine, and 11,981 in the timeline above.
 - **That the socket's buffer limited it.** Accepted connections keep only 256 KB unsent. The trace showed 4 to 80 ms of such waits in 2 s.
 - **That balance should wait ten minutes after a relief.** It would only have postponed the burst below.
 
@@ -65,3 +66,13 @@ The other cause of variation is the leader's first half second. It served 21,000
 
 With disks of 2.5 MiB/s, 15 of 35 snapshots timed out, most after their last byte was sent, and began again. The receiver writes on the queue that also sends its messages, so a write of 5 s made it seem dead.
 It now answers the sender's repeated offers while a task runs. The leader still gives up a move without progress after two minutes.
+
+A shard of 512 MiB on such disks stands for 25 GB at 125 MiB/s. With 21 nodes and 12,000 writes/s, its backlog then ended after 80, 120 and 150 s. The last two relapsed once before that, which was not traced. A first wave of moves takes 25 to 45 s at the targets' full bandwidth, and the followers need a second.
+**Failed set-ups:** 12 nodes at 15,000/s lack the bandwidth in all, and on cores that others saturate, placement finds no target.
+
+## What remains
+
+- LOAD-13 showed in one run of 28, at 2.09 s; the others paused for 0.4 to 1.8 s. Three nodes and the driver share three full cores there. It was not traced.
+- LOAD-11 needs separate machines, and was not run.
+- `TestSurgeOnBusyClusterFailsNoRequest` keeps its load of 0.9 times what 16 clients get, which fails on 7502f6a. Its first load is about all that its six cores serve, so restoring it needs more nodes and a series of runs. Two runs passed, with worst seconds of 1,012 and 319 ms; two before these changes had 2,245 and 2,802.
+- A paced move still cannot become urgent, and a child cannot split while relief moves it.
