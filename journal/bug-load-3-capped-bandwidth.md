@@ -96,3 +96,7 @@ Five nodes, 400 clients and 7,000 writes/s on four reserved cores, with a fault 
 | And BBR restarts, and the socket is sampled at each check | 0 of 24 | 1.3; 2.0 |
 
 With the last build, a leader or a gateway that lost 40% of its packets took at most 2.0 and 1.4 s, in four trials each. A capped gateway took 2.3 s in one of four: that client sent too few segments for the kernel's mean to rise. It now adds the mean's deviation, which follows within two.
+
+With that, 18 further trials took at most 1.0 s with a capped gateway, 1.5 s with a lossy leader, 2.0 s with a lossy gateway, and 1.4 s in five of six with a capped leader.
+
+**What remains.** The sixth took 4.2 s, after its cap had ended. Two connections of that node stayed at 41 and 67 kbit/s with a gain of 1, and drained 100 and 300 KB at that rate. The check missed them: behind a backlog the delivery rate is the paced one, one was still retransmitting, and a blocked writer makes no check. Not tried: restarting BBR from the transport's timer whenever a backlog exceeds a second at a rate below 1 Mbit/s. CUBIC has no such state.

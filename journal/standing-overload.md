@@ -95,7 +95,7 @@ The first column includes the refusal of stale writes, which was not measured al
 
 ## The stalls were flushes
 
-The limit above was a **wrong guess** too. A thread of real-time priority on each core, which recorded every late wake-up, showed that the host seldom stalled: at most 42 ms in a run with 4,152 unknown writes. Every burst of those lay near a collection on the leader, but that was **wrong** as well: the leader collected every 0.6 s, for 25 ms of CPU.
+The limit above was a **wrong guess** too. A thread of real-time priority on each core, which recorded every late wake-up, showed that the host seldom stalled: at most 42 ms in a run with 4,152 unknown writes. Every burst of those lay near a collection, but that was **wrong** as well: the leader collected every 0.6 s, for 25 ms of CPU.
 
 An execution trace showed the flush. Its sort ran for 55 ms on the leader and 58 ms on a follower at the same moment, since replicas fill their memory tables together. Go preempts only after 10 to 20 ms, so each step of a commit waited for such a slice. The refresh of the row cache did the same. Both now yield after 2 ms. The sort stops yielding once a scan waits for it.
 
