@@ -122,9 +122,15 @@ Five minutes had 207 to 476 of them, and a split 10 s into the overload 2,288 to
 
 A client that is short of CPU also ran its last retry 30 ms before the deadline. That now ends as rejected. It was not measured alone.
 
+## Latency after an overload
+
+After five minutes with 10 s, the p50 was 11 to 13 ms, against 6 to 10 before. Other shards were back at their usual 6 ms, and only the hot leader's core stayed at 100%. Its profile 2 s after the overload showed Pebble's compactions in 55% of the samples. They yield to requests, so an overload leaves them behind, and each step of a commit then waits for one of their pieces. That work cannot be skipped, and smaller pieces were not tried. The earlier 30 ms against 16 had one disk for 18 nodes, and was not reproduced.
+
 ## Three runs of each
 
 [Performance](../docs/performance.md#overload-and-memory) has the figures. The runs with 200 ms had 8 nodes and 7 cores of drivers, two clusters at a time on an idle machine, and carried the trace above. Their closed loops served 70,000/s while the host took 0.65 cores, and the overloads 81,000 to 87,000/s while it took at most 0.13. So those shares are too high, and the load was about 1.7 times what was served.
+
+The runs with 10 s had 7 nodes and 7 cores of drivers, reserved on a busy machine, and carried the trace too. Their capacity of 90,000/s is an earlier closed loop's on 7 nodes. With 4 or 5 cores, the drivers ran 5 to 11 s late.
 
 The short runs had 6 nodes and 5 cores of drivers, and a closed loop of 90,000/s. A split does not add capacity there, because all nodes are gateways at over 80% of their cores. For the same reason, a closed loop of unary calls gets only 56,000/s, and 180,000/s is more than the whole cluster can refuse. The naive, old and unary rows predate the flow of writes in doubt.
 
