@@ -132,3 +132,7 @@ At 76cad195, one run of each. `cluster init` took 5.7 s, and the hosts took 0.04
 - **An on-sale of 5,000/s is more than a machine of one core can receive there.** Its 64 clients have different gateways, so nothing batches their requests. The tunnel and the host then left each of its three nodes 0.2 to 0.3 of a core. Two sales shared one voter set. Placement now split and moved them, but their goodput was near zero for 15 to 20 s first, and some of the children's new nodes starved in turn. That is SURGE-7. The same sales failed nothing on 66 machines, where a gateway serves several of their clients.
 - Not built: choosing a sale's gateways from a few nodes, which would batch its requests at the price of a dial during the surge.
 - After the zone's loss, 74 shards did not serve at the first reading, 7 s later, and 18 at the next. A quarter of the replicas had been rebuilt after 68 s.
+
+## The final fleets
+
+The question: what are the final figures, now that a machine without headroom repairs one shard at a time? Three fleets run the full five minutes side by side, and a fourth runs the on-sale of 300,000/s and the four on-sales.
