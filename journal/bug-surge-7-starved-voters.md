@@ -1,0 +1,53 @@
+# Starved voters serve far below their capacity
+
+**Open.** The test is `TestKnownBugStarvedVotersServeFarBelowTheirCapacity`.
+
+## The problem
+
+On [485 machines](fleet.md#500-machines), a sale's three voters got 0.2 to 0.3 of a core each, and its goodput was about zero for 15 s. In one sale, seconds 31 to 44 applied 127, 7, 0, 0, 0, 0, 0, 0, 127, 0, 0, 127, 0 and 0 writes. A fetch holds at most 128, which pointed at the fetches.
+
+## The cause
+
+1. A leader takes the oldest writes that have not expired. Behind a standing queue, those have almost no time left.
+2. It runs up to 16 fetches of 128 writes, however long they take. On a starved node, each waits hundreds of milliseconds.
+3. A fetch whose first write has expired is discarded (`RemoveFetched`). Its other writes return to the head of the queue, and the next fetch is again of nearly expired writes. So the work continues, and little is proposed.
+4. After 800 ms with a running fetch and no applied entry, the leader reports `FetchStall` and hands over to a voter that is as starved.
+
+The transfers are a symptom, and even help: a new leader's first fetches are of writes that have just arrived.
+
+## In the simulation
+
+21 nodes, 4,000 writes/s through 20 gateways, and a timeout of 10 s. Each node finishes one fetch in 400 ms, so the capacity is 320 writes/s. Goodput is that of seconds 7 to 19, for seeds 1, 2 and 3.
+
+| Build | Writes/s | Changes of term |
+|---|---|---|
+| Unchanged | 53; 193; 75 | 13; 6; 12 |
+| No `FetchStall` | 5; 5; 5 | 0 |
+| **Keep:** an expired fetch is evaluated | 0; 0; 0 | 0 |
+| **Margin:** the queue refuses writes that expire within twice the last fetch's latency, or within the queue's delay if that is less | 182; 118; 109 | 6; 9; 9 |
+| **One fetch** at a time | 309; 235; 235 | 2; 4; 4 |
+| One fetch, and the margin | 320; 320; 320 | 0 |
+
+The model matters. At 5,000 writes/s, when all 16 fetches ended together each 800 ms, credits drained the queue and goodput stayed at 480 writes/s or more. When they ended together each 1.2 s, the term changed 17 times in 20 s. Packets cost nothing in these runs.
+
+## In real processes
+
+Three voters and 16 gateways with `GOMAXPROCS=1` and data on tmpfs, with automation frozen. `bench onsale` offered 5,000 writes/s from 400 clients for 20 s. SIGSTOP and SIGCONT let the voters run for about 1 ms in 29. The machine was crowded, so only the rows of one group compare, and only roughly: its builds ran at the same time.
+
+| Group | Build | Writes/s | Fetches that had expired when they ended | Unknown writes |
+|---|---|---|---|---|
+| 1 | Unchanged | 714; 620; 1,081 | 25; 30; 19% | 5,783; 9,247; 1,616 |
+| 1 | Keep | 572; 625; 1,257 | 10; 7; 7% | 14,446; 17,475; 6,362 |
+| 1 | Margin | 1,048; 1,081; 531 | 4; 6; 9% | 964; 2,150; 5,588 |
+| 2 | Unchanged | 1,613; 1,381; 1,595 | 11; 15; 14% | 863; 6,048; 2,737 |
+| 2 | One fetch, and the margin | 1,010; 1,675; 929 | 4; 3; 3% | 902; 10,185; 10,990 |
+
+In group 1, a fetch that yields waited about 200 ms to start at the median, and up to 1.7 s. So real fetches wait together more than the test's do.
+
+With 1 ms in 46 and 24 gateways, one run of each, goodput was zero for the last 15 s, and 47% of the fetches expired. It also fell to zero with keep, with the margin, and with fetches that never yield. **So a second cause exists, which was not traced.** Receiving and refusing may take such a node's whole share. No real run logged a `FetchStall`.
+
+## Why nothing was changed
+
+The margin ends most of the wasted fetches, but showed no gain beyond the noise in real processes, and it changes the refusals of every overload. One fetch at a time was worse there in two of three runs, and would cost a shard on a slow disk its parallel reads.
+
+Next, measure the margin on reserved cores, with a bound on the running fetches that follows their latency. Also check how a queue of seconds forms in the leader despite credits. A guess: a new flow may send 256 to 1,024 writes before its first reply, and each transfer or split makes 64 new flows.
