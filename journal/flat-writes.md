@@ -81,11 +81,30 @@ Closed loops on tmpfs, with each build's own driver. The quiet machine's runs pr
 | `hot-counter` | 4 reserved; 8,000 | 676, 674, 650 | 793, 775, 695 |
 | | 8 on the quiet machine; 16,000 | 717 | 789 |
 
-That is 1.06 and 1.15 times by the medians on four cores, against a target of 2. The driver's share fell from 7.3 to 6.1 us, and from 4.1 to 3.3.
+That was 1.06 and 1.15 times by the medians on four cores, against a target of 2. The driver's share fell from 7.3 to 6.1 us, and from 4.1 to 3.3.
+At 34dbf8b5 both are 1.2 times; [docs/performance.md](../docs/performance.md#one-shards-capacity) has the runs.
+
+- **The driver limits `failed-holds`.** With 32,000 callers it took 7.5 of its 8 cores, and the leader 5.4, with its ordered step 80% busy. A request has three values of 256 bytes,
+  which the driver generates, encodes and sends, and each conflict's value is checked. Twice 7502f6a's rate would leave it 7 us for that; it takes 9 to 11.
+- **The ordered step limits `hot-counter`.** It was 95% busy at 922,000/s, and a write spent 19 of its 29 ms on the node in the queue before it.
+
+## Other mixes and interfaces
+
+The same page has reads, seat maps and unary calls. Three cases are slower than on 7502f6a.
+
+- **`reads-only`, 0.7 times, at a median of 4 ms against 2.** [Follower reads](follower-reads.md#large-nodes) still begin near 1,060,000 gets/s on 8 cores, and then the driver needs 8.3 us a get instead of 5.7.
+  But one run took less CPU than 7502f6a, on half of the driver's cores, and was as slow. There the callers waited, probably for a round or for the client's batch. That is not traced.
+- **Unary calls, 0.95 times.** The nodes take 143 us for each against 131. That is not traced.
+- **A command takes 20 ms against 16**, and `--version` 17 against 13, by medians of 30. The S3 client links `klauspost/cpuid`, whose initialization took 3.3 ms in this virtual machine.
+
+On 12 reserved cores of a busy machine, in two pairs of 2 s, `single-key`, `large-values`, `hot-partition`, `monotonic-orders` and `seat-map-readers` were within the noise.
+`read-then-write` was 7 and 21% slower there, before the change to follower reads, and has not run since.
+
+Sending a client's batch at 20 requests, without waiting for its timer, gave 407, 448 and 429 thousand writes/s from 4,000 callers, against 418, 407 and 405. It was never on main.
 
 ## What limits one shard
 
-**The ordered step, without a disk.** It takes 0.9 us for an increment, 1.3 for a failed hold, and up to 1.6 for the default mix. So one shard saturates near 800,000, 610,000
+**The ordered step, without a disk.** These figures predate f6cbd41e. It took 0.9 us for an increment, 1.3 for a failed hold, and up to 1.6 for the default mix. So one shard saturated near 800,000, 610,000
 and 690,000 writes/s with cores to spare, and at 1,080,000 single-key holds. The prototype's 0.3 us covered little but the conditions. A failed hold's time divides like this:
 
 | Part | us |
@@ -100,6 +119,8 @@ a quarter, and splits the state that a cutover must stop at one index. Neither w
 
 **The driver, after a split.** Offered 1,040,000/s on the quiet machine, two children applied about 910,000/s, with the driver's 8 cores saturated. On a second host, 14,000 callers got 773,000/s from three children, at 18 us and with 0.9 cores stolen. It takes 7.5 us a request at 700,000/s:
 2.5 to submit it, 1.9 to generate and check it, and the rest in receiving, timers and the runtime.
+
+At 34dbf8b5, 800,000/s offered for 20 s gave 765,000 applied at 15 us. The p99 of 1.8 s was nearly all the driver's delay in sending, with 0.9 cores stolen.
 
 **CPU is spread.** At 468,000/s on a disk, a write took 20 us over three nodes: flushes 3.5, client sockets and decoding 3.8, fetches 2.8, applying 2.6, the ordered step 1.6, and the rest in the log,
 peers, reads and the runtime. System calls are a fifth of it.

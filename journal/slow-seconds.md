@@ -52,3 +52,22 @@ On a disk of 600 MB/s, a log batch waits 5 to 10 ms behind those. A synthetic te
 Pacing gains a little more, but needs a rate, and [a wrong one has starved flushes before](disk-scheduling.md).
 
 On 12 cores of a busy machine, at 242,000/s for 18 s, three alternating pairs had a p99 of 42, 44 and 56 ms before, and 50, 35 and 34 after. The driver was short of cores there, so that shows nothing.
+
+## Result
+
+At 34dbf8b5 on the quiet machine, with the tracing patch. One pair of short runs had 512 MiB, a split at 8 s, and 32 s in all:
+
+| Piece | Slow seconds of 30 | p50 / p99, ms | Mean time to commit, ms | Episodes with slow log batches |
+|---|---|---|---|---|
+| 512 KiB | 12 | 9.2 / 34 | 5.5 | 22 |
+| 128 KiB | 1 | 7.5 / 14 | 2.5 | 0 |
+
+**The five-minute run did not improve.** At 301,000/s it had 117 slow seconds, a p99 of 135 ms, a worst second of 467, and 0.02 cores stolen. Of its 325 episodes, 298 had slow log batches on two nodes,
+and 11 a node's collection. The nodes wrote 429 MB/s. Slow periods of 10 to 30 s alternated with clean ones, from the first seconds on, and compaction began only after 225 s.
+The eight largest episodes reached 139 to 488 ms, with slow batches on all three nodes, and three of them had no flush. So we attribute them to the host's disk, which is also known to [slow down for seconds](flat-writes.md#what-limits-one-shard).
+No run with a plain writer on the same host confirms that, and the pair above may have met such a period too.
+
+**The surge capacity is therefore below 301,000/s on these hosts.** Lower rates were not searched, and dd4ea00 was not compared.
+
+**One slow second remains ours:** the surge's first, at 42 ms, in which the rate rises 190-fold. All three nodes lifted their limits in it, and the driver sent up to 16 ms late.
+It was slow with `GOMAXPROCS=8` too, and 7502f6a's was under 30 ms. Counting entries on followers showed no gain in it.
