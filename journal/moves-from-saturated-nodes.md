@@ -43,6 +43,19 @@ The cluster serves about 220,000/s, so it drains 70,000/s at most. A backlog tha
 - **That the socket's buffer limited it.** Accepted connections keep only 256 KB unsent. The trace showed 4 to 80 ms of such waits in 2 s.
 - **That balance should wait ten minutes after a relief.** It would only have postponed the burst below.
 
+## Results
+
+With every change, on tmpfs, since others saturated the disk. Each run split into nine.
+
+| Cores that the host took | Cutover, s | The leaders' moves, s | Thousands served in each second | Failed |
+|---|---|---|---|---|
+| up to 0.5 | 1.4 | 2.1 to 3.3 | 26 52 51 55 205 308 281 176 146 | 0 |
+| 1 to 6 | 1.7 | 2.5 to 3.9 | 46 41 42 26 98 218 292 282 213 176 | 0 |
+| 7 to 13 at first | 2.0 | 3.5 to 5.4 | 14 14 46 30 28 39 146 266 215 187 | 227,703 |
+
+**The floor of 80% is missed.** In the first second the unsplit leader itself serves little, and then cuts. Later, nothing bounds the urgent snapshots' share of the core: 55% would keep the floor. A yield every 12 or 20 ms did not achieve that.
+**Not run: this build on a disk.** The runs at 60,000/s in [docs/performance.md](../docs/performance.md#a-surge-on-a-busy-cluster) had one, but still had the follower's split described above.
+
 ## The deferred cut
 
 [It triggered in one run of five](audit-of-deferred-cuts-and-placement.md). It required the leader's last sample to be 90% busy, and each follower's to be 15 points lower. Followers are also gateways, and were 65 to 88% busy, and all three readings lag by up to 0.5 s. So by reading, the outcome depended on their phase. It ignored the demand.
