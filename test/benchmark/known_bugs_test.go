@@ -35,3 +35,10 @@ func TestKnownBugConcurrentVerifiedSplitsPauseWrites(t *testing.T) {
 	result := runSaturating(t, "--shard-size 1MiB --onsales 34 --shards 34 --rate 2000 --base-rate 100 --duration 12s --verify")
 	knownbugs.ExpectFailure(t, "LOAD-13", result.MaxWritePauseMs > 2000, fmt.Sprint("writes paused for ", result.MaxWritePauseMs, " ms"))
 }
+
+func TestKnownBugWatchedCounterCollapsesAfterFaults(t *testing.T) {
+	const flags = "--mix checkout-one-counter --rate 2500 --base-rate 500 --initial-parts 3 --shard-size 16MiB --duration 20s --split-at 5s --faults kill-leader,pause"
+	unwatched, watched := runSaturating(t, flags), runSaturating(t, flags+" --watchers 1")
+	knownbugs.ExpectFailure(t, "WATCH-4", 3*watched.AppliedCount < 2*unwatched.AppliedCount,
+		fmt.Sprintf("%d checkouts applied with a watcher, and %d without", watched.AppliedCount, unwatched.AppliedCount))
+}
