@@ -86,8 +86,12 @@ Four nodes with 12 standing shards, on shared cores and tmpfs, a kill or a pause
 |---|---|---|---|---|---|---|
 | 12 | 490 | 142.0 | 7.8 | 2,947 | 29.5 | 8.9 |
 | 212 | 509 | 147.9 | 13.6 | 3,061 | 35.4 | 15.2 |
+| The same, after 2 minutes of readings | 509 | 147.5 | 13.2 | 3,606 | 37.6 | 16.3 |
+| A second run: 100 | 500 | 146.4 | 12.2 | 3,625 | 36.2 | 15.1 |
+| 300 | 510 | 198.3 | 13.7 | 3,448 | 42.7 | 23.4 |
+| The same, about 90 s later | 510 | 147.9 | 13.7 | 3,934 | 34.2 | 15.0 |
 
-The live heap grows by 20% from sale 12, all of it on the node that led the system shard, and its profile shows the two histories. Keeping them encoded would save perhaps half, and was not tried. Resident memory mostly follows the collector's pacing.
+The live heap grows by 20% from sale 12, all of it on the node that led the system shard, and its profile shows the two histories. Keeping them encoded would save perhaps half, and was not tried. The second run begins with full histories, and passes. At its first reading after sale 300, one log still had 80 MiB and had read 6 MB of entries, probably because a rewrite had restarted its 2 idle minutes. Resident memory mostly follows the collector's pacing, so the test does not compare it.
 
 ## A stop beside a slow disk
 
