@@ -94,3 +94,29 @@ Unwatched, both builds collapse too once the cores are crowded enough. In a coll
 Most steps were prepares that waited for locks, and their checks. So the likely cause is that a release which waits holds its locks for two more commits,
 and contention then feeds itself. Raising the limit of 1,024 reservations to 8,192 changed nothing. Not tried: putting a release into a running round
 without its failed evaluation, and keeping the prepares that wait for a reservation inside the coordinator's window.
+
+### Two causes that outlast the fault
+
+The simulation has no CPU limit, so slow links stood in for slow commits: checkouts through three nodes on one counter, and the homes' leader paused for 1 s.
+The figures are from one seed, 2 s and more after the pause.
+The two fixes pass 100 seeds of the order checker, but are not applied, because the whole simulation has not run with them.
+
+| Cause | Load | Before | After |
+|---|---|---|---|
+| **Failed rounds sustained themselves.** A round took the last one's releases as applied. After one failure it failed behind them, and the next relied on it in turn. With the fix, a round after a failure repeats the releases in flight | 1,500/s, links of 10 ms | 1,900 repeated waits a second; at most 330 to 450 reservations | none; 215 to 240 |
+| **The limit of 1,024 reservations.** The next increment waits as an exclusive write does and claims the key, so later prepares wait too, outside their windows, and check their homes. Unwatched, that ended within 3 s. Watched, it lasted to the end of the run, also with the first fix. The fix raises it to 4,096 | 4,000/s, links of 15 ms | median 460 to 520 ms; 11,000 prepares from coordinators, 10,000 from the lock waiter and 12,000 checks a second | 137 ms; 8,000 prepares and no checks |
+
+Real processes, with the command above, side by side at load averages of 100 to 200, applied these checkouts a second.
+Runs in which every build served all of the load are left out (3 of 6).
+
+| Before | First fix | First fix and a limit of 8,192 |
+|---|---|---|
+| 359, 143, 552 | 613, 265, 697 | not run, not run, 639 |
+
+So the first fix helps, the limit shows no gain there, and starved cores still collapse. The higher limit makes `CanReserve` scan more, but an unwatched
+overload of 20,000/s applied 2,679 and 7,311/s before, and 2,446 and 7,364/s after. The median at 9,000/s has not been measured again on quiet cores.
+
+What remains:
+
+- Without any fault, a reservation lasts 112 ms watched and 84 ms unwatched on links of 10 ms. Most releases wait, since each fails behind one that waits. Prepares do not ask, and a round already batches its queries.
+- The replica can evaluate two simultaneous batches in either order, which fails the later round. Starting the next round within the same batch did not reduce the repeated waits (15 to 40% of releases at 4,000/s), so other triggers exist, and it was dropped.
