@@ -1,6 +1,6 @@
 # The final audit of the promises
 
-By a model that had written none of the code. All runs used real processes on one crowded machine, at load averages of 60 to 230, from 45749a1e through 3c07b434.
+By a model that had written none of the code. All runs used real processes on one crowded machine, at load averages of 60 to 230, from 45749a1e through 42f8527b.
 **No run lost or repeated an acknowledged write, or returned a stale read.**
 
 ## Findings
@@ -8,7 +8,7 @@ By a model that had written none of the code. All runs used real processes on on
 | Finding | State |
 |---|---|
 | WATCH-3: a watch reported a transaction after a later write to its partition, and `CompleteBefore` passed it | [Fixed](watch-commit-order.md) in 1f18ef0a |
-| That fix cut the goodput of a watched hot counter after a fault by 4 to 8 times: 97 and 214 checkouts/s, beside 514 and 938 at its parent | Open |
+| That fix cut the goodput of a watched hot counter after a fault by 4 to 8 times: 97 and 214 checkouts/s, beside 514 and 938 at its parent | Open as [WATCH-4](watch-commit-order.md#a-watched-hot-counter-watch-4); 34dbf8b5 did not end it |
 | HANG-47: a follower's catch-up filled its disk, and it never recovered | [Fixed](bug-hang-47-catch-up-fills-disk.md) in 7ab130d3 |
 | While the tail of a shard's log awaits its upload, `restore --as-of` can call the archive corrupt, with exit code 9 | Seen 3 times, and nothing was changed. Two succeeded when repeated, and for the third no node logged a gap |
 | A Go call returned 9 s after its deadline, once, when its recorder was starved for 1.7 s at a time | Not traced, and did not recur |
@@ -27,7 +27,7 @@ By a model that had written none of the code. All runs used real processes on on
 | P1: acknowledged writes survive | each write's marker in the final scan, and the owners' reads, through power losses of one and of all nodes |
 | P2: one owner, linearizable reads, also from followers and gateways | each read and conflict matches a position of its partition's log in real time |
 | P3: children equal parents, in splits and merges | counters, `--verify`, and equal digests of all replicas at the end |
-| P4: a split or merge ends, and pauses for at most 2 s | none runs at the end; F1 and F2 below |
+| P4: a split or merge ends, and pauses for at most 2 s | none runs at the end; F1 and F2 below; at 0e306a49, `TestCutoverPause` and `TestMergePause` paused for at most 983 ms in 40 trials on reserved cores |
 | Exactly once; *rejected* never applies; `SettledAt`; TTLs; growing versions | the replay; `history` of the regression scripts for write IDs and idempotency keys |
 | Transactions are atomic and strictly serializable | `TestTransactionHistory`, also through merges and after an upgrade; the owners' transactions |
 | A watch has no gap, repeat or reordering | each partition's states are consecutive ones of its owner |
@@ -41,19 +41,21 @@ All but the transaction histories and the recovery ran with real power losses.
 
 | Recorder | Runs | Writes | Faults | Splits; merges | Also |
 |---|---|---|---|---|---|
-| `TestSoleOwners` | 6 | 610,796 | 162 | 614; 657 | 4,240,058 watched changes, 33,682 range deletes, 300 imports, 178 restores |
-| `TestLoadsBesideWrites` | 1 | 19,590 | 27 | 98; 88 | 341 loads, 192 imports |
-| `TestMergeCycles` | 8 | 1,065,020 | 217 | 325; 2,184 | 1,251,579 reads, 54 backups |
-| `TestTwoFaultsWithFiveReplicas` | 3 | 306,300 | 82 | 139; 986 |  |
-| Open loop, overload, long outages | 6 | 1,077,459 | 104 | 241; 133 | 338,764 unknown outcomes |
-| `TestUpgradesAndDowngrades` | 3 | 481,929 | 59 | 126; 22 | 32 upgrades, 17 downgrades |
-| `TestImportsDuringFaults` | 2 |  | 63 | 71; 0 | 63 imports, 46 killed importers |
-| The three transaction histories | 3 | 42,963 |  | |  |
-| `history`, with merges added | 3 | 328,022 | 143 | 201; 105 | packet loss, resets, full disks |
-| Recovery | 3 | 378,704 |  | 163; 150 | 9 recoveries |
-| Permissions | 2 | 162,000 | 40 | 94; 100 | 21,879 denied calls |
+| `TestSoleOwners` | 13 | 1,382,052 | 348 | 1269; 1,329 | 9,663,095 watched changes, 76,810 range deletes, 719 imports, 370 restores |
+| `TestLoadsBesideWrites` | 4 | 77,589 | 115 | 311; 324 | 1,335 loads, 708 imports |
+| `TestMergeCycles` | 14 | 1,699,896 | 355 | 546; 3,532 | 2,040,092 reads, 88 backups |
+| `TestTwoFaultsWithFiveReplicas` | 6 | 498,570 | 146 | 268; 1,581 |  |
+| Open loop, overload, long outages | 11 | 1,807,414 | 185 | 410; 224 | 543,270 unknown outcomes |
+| `TestUpgradesAndDowngrades` | 6 | 822,588 | 118 | 248; 34 | 63 upgrades, 33 downgrades |
+| `TestImportsDuringFaults` | 5 |  | 139 | 206; 0 | 140 imports, 106 killed importers |
+| The three transaction histories | 5 | 67,465 |  | |  |
+| `history`, with merges added | 6 | 497,389 | 241 | 296; 157 | packet loss, resets, full disks |
+| Recovery | 6 | 690,853 |  | 347; 313 | 18 recoveries |
+| Permissions | 3 | 238,158 | 60 | 154; 153 | 31,807 denied calls |
 
-After one recovery, 8 of 698 partitions that lost writes were in no earlier state. Each had a write from the survivor's last moment, as a divided transaction would leave it, which the manual allows. They were not traced one by one.
+**The repeat.** Every recorder ran again after the last change of the product, at 96471ac3 or later: 17 of those runs, with 1.1 million writes.
+
+After 18 recoveries, 9 of the 954 partitions that lost writes were in no earlier state. The eight that were read each had a write from the survivor's last moment, as a divided transaction would leave it, which the manual allows. They were not traced one by one.
 A build that combined small tables every 150 ms did so 3,728 times in three further runs, without a violation.
 Three runs failed through a mistake of the test, which passed `--resume` to a restore that had not begun.
 
@@ -70,12 +72,12 @@ Three runs failed through a mistake of the test, which passed `--resume` to a re
 | F2, copy: leader killed, follower killed, leader cut off | 60 | 40, 26, 28 s | 74, 77, 648 | 177; 535 | 0 |
 | F2, link: the same, and leader paused | 60 | 0.2 to 1.4 s | 59 to 683 | 76; 70 | 0 |
 
-RSS stayed under 1,060 MiB. The failed requests were refused while writes were slowed. In the link run, the saturated disks once paused writes for 2.6 s outside the split.
+At 0e306a49, both F2 runs again failed no request, and paused for at most 827 ms. RSS stayed under 1,060 MiB. The failed requests were refused while writes were slowed. In the link run, the saturated disks once paused writes for 2.6 s outside the split.
 Both F2 runs exited with 4, because only two replicas verified the split whose leader was killed. After the aborted run and the copying F2 run, no node had a staging file, or a store beyond those of its shards.
 
 ## The regression scripts
 
-117 of 136 passed at 45749a1e, among them those of LOSS-2, 5 and 8 and of OPS-2 and 3, which had failed last time. The others:
+117 of 136 passed at 45749a1e, among them those of LOSS-2, 5 and 8 and of OPS-2 and 3, which had failed last time. At 05979a85, the 21 LOSS scripts that need no adaptation, and that of HANG-47, passed again. The other 19:
 
 | Scripts | Cause | Repeated |
 |---|---|---|
@@ -89,7 +91,7 @@ Both F2 runs exited with 4, because only two replicas verified the split whose l
 
 ## Changed tests
 
-Each replacement since 45749a1e is as strict, except `TestSalesLeaveNothingBehind`: it sums its readings over four nodes, three of which restart, so a leak must be four times as large. It now runs by default, though.
+Each replacement since 45749a1e is as strict, except `TestSalesLeaveNothingBehind`: it sums its readings over four nodes, three of which restart, so a leak must be four times as large. It now runs by default, though, and its limit would catch the leak that it was written for.
 
 ## Not checked
 
