@@ -61,7 +61,8 @@ func (m *downlinkMeter) recordBatch(batch *pb.ResponseBatch, isLast bool, now ti
 		return
 	}
 	// The delay falls slowly, because the queue that it has drained would return at once.
-	m.batchDelay -= m.batchDelay * min((now-m.windowStart)/queueWindow, decayWindowCount) / decayWindowCount
+	windowCount := min(int64((now-m.windowStart)/queueWindow), decayWindowCount)
+	m.batchDelay -= time.Duration(int64(m.batchDelay) * windowCount / decayWindowCount)
 	if m.minLag-m.baseLag >= minStandingDelay && !fillsPacket(batch) {
 		m.batchDelay = min(max(m.batchDelay, m.minLag-m.baseLag), maxDownlinkBatchDelay)
 	}

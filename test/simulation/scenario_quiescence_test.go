@@ -97,7 +97,7 @@ func TestLeaderWithAStuckQueueIsReplacedThoughItsNodeIsLive(t *testing.T) {
 func TestLastAppendOfKilledLeaderDoesNotDelayAnElection(t *testing.T) {
 	runScenarios(t, nameVariants("follower", "other"), func(s *scenario, lateRole string) {
 		receiver := map[string]*Machine{"follower": s.follower, "other": s.other}[lateRole]
-		term, held := s.FindRoute(leftKey).Term, s.Network.Hold(matchShards(uint64(s.parentID)).to(receiver).ofType(raftpb.MsgApp))
+		term, held := s.FindRoute(leftKey).Term, s.Network.Hold(matchShards(s.parentID).to(receiver).ofType(raftpb.MsgApp))
 		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", 0))
 		s.NotEmpty(held.Packets)
 		s.leader.Kill()
