@@ -68,6 +68,26 @@ The fleet at 9f1f39bc, with TLS, on other machines whose round trip was 4 ms:
 - **At 2,000/s, a write's own cost is the limit.** A round has 350 writes, so even its 5 ms are only 15 us of each. In three profiles, compactions take 11%, clients' sockets with TLS and decoding 11, applying 8, fetches 7, peers' sockets with their entries and messages 20, and Raft's queues 10. The same load takes 39 us on local one-core nodes, at 16 ms and without TLS.
 - **At 200/s, a round's cost is.** A node makes 62 rounds of 17 writes a second, each with 5 or 6 syncs and 50 packets, for about 7 ms. System calls take 38%, and the log's thread 13. That is three times a local round, because these virtual cores halt between the steps, and a socket's write also wakes the tunnel. By that figure, 200 us needs rounds of about 40 ms. A node at a tenth of its cores only doubles its interval: the next doubling would save 4% of its cores for 8 ms more.
 
+## One machine
+
+A quiet machine of 32 cores and one disk, with three runs of 96471ac3 that alternate with 7502f6a. Up to four clusters ran at once, on cores of their own. No request failed outside the overload. [Performance](../docs/performance.md#the-cost-of-many-shards) has the costs.
+
+| | Now | 7502f6a |
+|---|---|---|
+| 18 nodes: p99, ms | 27, 24, 24 | 151, 52, 44 |
+| Median of a lone write, ms | 2.1, 2.1, 2.3 | 2.8, 3.1, 2.7 |
+| Writes resume after a leader's kill, ms | 25, 24, 22 | 28, 31, 25 |
+| A cutover's pause at 20,000/s, ms | 12, 13, 11, 16, 14, 17 | 15, 20, 14, 18, 14, 19 |
+| Quiet shards' p99 on an overloaded core, ms; tmpfs | **108, 113, 113, 107, 124, 116** | 139, 90, 101, 99, 91, 93 |
+| The overloaded shard, thousands/s | 106 to 114 | 79 to 95 |
+| One blocking caller beside 16,000 writes/s, writes/s | 487, 439, 476 | 164, 145, 170 |
+| Six one-core nodes, 60 shards at 50/s: us; packets | 465, 406, 389; 5.0 to 5.5 | 1,182, 1,195, 1,137; 12.7 to 13.0 |
+| Their median, ms | **10 to 11** | 2.6 to 2.7 |
+
+- **18 nodes cost 0.40 of 7502f6a**, by the medians. The 16 shards of a split cost 0.95, 1.37 and 1.56 times one. Loopback's round trips extend no round, so [the earlier limit](rounds.md#results-and-the-limit-behind-each-miss) stands: a round costs about 2.4 ms, in a flat profile. These two misses, and the two on four cores, close only with a longer interval, which a node takes where the network adds that much latency anyway.
+- **The quiet shards' p99 is still about a sixth higher**, by the medians, while the hot shard serves a third more. Each of a hold's five steps waits for one slice of fetches, which is 1 ms against 0.3. The shorter one had cost the hot shard a fifth of its rate ([credits](credits.md)).
+- **A hold's 2.2 round trips** are two of 40 ms and 7 ms of local work, and were not measured again. Pings still have frames of their own, for [the reason given before](rounds.md#time-confirmation).
+
 ## What was left alone
 
 - **TCP's acknowledgements.** Reading two small frames of one client makes Linux send one at once, which is 3.5% of the CPU and a third of a direct node's packets. No socket option prevents that. Fuller frames from clients do.
