@@ -136,3 +136,19 @@ At 76cad195, one run of each. `cluster init` took 5.7 s, and the hosts took 0.04
 ## The final fleets
 
 The question: what are the final figures, now that a machine without headroom repairs one shard at a time? Three fleets run the full five minutes side by side, and a fourth runs the on-sale of 300,000/s and the four on-sales.
+
+At 1498eb32, **all three failed requests.** [Performance](../docs/performance.md#the-fleet) has the table. No checker found a violation.
+
+| | First | Second | Third |
+|---|---|---|---|
+| The sale's failures before the zone's loss; after it | 62,667; 0 | 0; 32,781 | 0; 98,500 |
+| Cores stolen from a node: mean; most | 0.38; 1.4 | 0.43; 1.3 | 0.64; 1.9 |
+| A survivor during the repair: busy; stolen cores | 2.9; 0.4 | 2.8; 0.4 | 2.8; 0.5 |
+
+- In the first, the two nodes that the power cut left could not serve the sale, and its children's moves began 4.5 s after the split and took 8 to 14 s on capped disks.
+- After the zone's loss, 16 machines carry the whole load, the 5,000 clients' unbatched packets and the repair, and their queues last seconds. About half of a machine's busy time is in its tunnel and kernel. One repair move for each machine did not remove the failures.
+- 300,000/s still failed 1.9 million requests, with 0.9 cores stolen from a node. It served 44,000 to 94,000/s for 6 s, until the first children had moved off three capped disks. Four on-sales failed none, with a worst second of 5.2 s.
+
+## Extended rounds under a zone's loss
+
+The question: the only run that lost a zone without failures, since TLS and capped disks, had no extended rounds. Do they cost the fleet its headroom? Two fleets run both builds, in opposite orders.
