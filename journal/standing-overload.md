@@ -120,6 +120,8 @@ The quarter was kept and the margin left at half, because only the quarter short
 
 Five minutes had 207 to 476 of them, and a split 10 s into the overload 2,288 to 6,202. A trace showed that nearly none was in flight at its deadline. Each was in doubt, as after a change of gateway or a cutover, and its retries were then refused like any new write until it timed out. Such writes now have their own flow in the gateway and in the client, with credit but behind no backlog. The split then left 162, 69 and 4. Those were in flight for their last 0.6 to 2 s, on drivers that ran 3 to 7 s late.
 
+Three runs of five minutes then had none, with more cores for the drivers than before.
+
 A client that is short of CPU also ran its last retry 30 ms before the deadline. That now ends as rejected. It was not measured alone.
 
 ## Latency after an overload
