@@ -152,3 +152,14 @@ At 1498eb32, **all three failed requests.** [Performance](../docs/performance.md
 ## Extended rounds under a zone's loss
 
 The question: the only run that lost a zone without failures, since TLS and capped disks, had no extended rounds. Do they cost the fleet its headroom? Two fleets run both builds, in opposite orders.
+
+They do not. With shards of 96 MiB, 115 s of load and the zone lost after 50 s:
+
+| Fleet; stolen cores | Rounds | Failed or unknown: the sale; others | The sale's worst second | Busy cores of a machine, at 5 to 15 s |
+|---|---|---|---|---|
+| First; 0.18 | extended | 0; 0 | 1.6 s | 1.46 |
+| | not extended | 0; 0 | 1.4 s | 2.06 |
+| Second; 0.27 | not extended | 637,556; 76,668 | 10 s | 2.03 |
+| | extended | 0; 37,115 | 5.0 s | 1.40 |
+
+So they stay. The two fleets differ more than the two builds do. No request failed on the one whose hosts took at most 0.7 cores from any node.
