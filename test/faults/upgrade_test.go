@@ -60,7 +60,7 @@ func TestRollingUpgrade(t *testing.T) {
 		"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
 	require.Error(t, err)
 	// The log's format is checked first, and rises when the node first retains a log or compacts a tombstone.
-	require.Regexp(t, "version 3|format version 2 is newer than version 1", string(output))
+	require.Regexp(t, "version 4|format version 2 is newer than version 1", string(output))
 	a.restart(0)
 	a.waitForRepair()
 

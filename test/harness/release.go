@@ -13,6 +13,9 @@ import (
 // PreviousRelease is the oldest release whose nodes run beside those of this tree.
 const PreviousRelease = "7502f6a"
 
+// LatestRelease is the newest published release.
+const LatestRelease = "f81485f6"
+
 const repositoryRoot = "../.."
 
 // releaseBuilds maps a commit to the sync.OnceValues of its buildRelease.

@@ -11,8 +11,10 @@ const (
 	ClusterVersion1 ClusterVersion = iota + 1
 	// ClusterVersion2 is that of the releases 729ebc2 and 7502f6a.
 	ClusterVersion2
-	// ClusterVersion3 is that of this release.
+	// ClusterVersion3 is that of the release f81485f6.
 	ClusterVersion3
+	// ClusterVersion4 is that of this release.
+	ClusterVersion4
 	// DevelopmentClusterVersion also allows the unfinished features. Only tests reach it.
 	DevelopmentClusterVersion
 )
@@ -27,7 +29,7 @@ func selectMaxClusterVersion() ClusterVersion {
 	if developmentBuild != "" {
 		return DevelopmentClusterVersion
 	}
-	return ClusterVersion3
+	return ClusterVersion4
 }
 
 // DecodeClusterVersion converts a protobuf field to a ClusterVersion.
@@ -40,8 +42,10 @@ func DecodeClusterVersion(field uint32) ClusterVersion {
 type Release uint32
 
 const (
-	// Release1 is the first release that sends its number.
+	// Release1 is f81485f6, the first release that sends its number.
 	Release1 Release = 1
+	// Release2 is this release.
+	Release2 Release = 2
 	// CurrentRelease is the number that this binary sends.
-	CurrentRelease = Release1
+	CurrentRelease = Release2
 )

@@ -22,7 +22,7 @@ const (
 	FeatureStoredEvents = Feature(ClusterVersion2)
 )
 
-// The gates of this release. DevelopmentClusterVersion closes a gate, and ClusterVersion3 opens it.
+// The gates of f81485f6.
 const (
 	// FeatureTransactions allows transactions across partitions.
 	FeatureTransactions = Feature(ClusterVersion3)
@@ -66,6 +66,8 @@ const (
 	// FeatureCompactTombstones allows a node's catalog to hold tombstone pages and successors.
 	FeatureCompactTombstones = Feature(ClusterVersion3)
 )
+
+// The gates of this release. DevelopmentClusterVersion closes a gate, and ClusterVersion4 opens it.
 
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }
