@@ -45,3 +45,28 @@ func TestLargeHeaderIsRefused(t *testing.T) {
 	address, _ := startMonitor(t)
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, getLivenessStatus(t, address, 32<<10))
 }
+
+// remoteConnection records whether it was closed.
+type remoteConnection struct {
+	net.Conn
+	host     net.IP
+	isClosed bool
+}
+
+func (c *remoteConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.host} }
+
+func (c *remoteConnection) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func TestFloodClosesNoConnectionOfAnotherHost(t *testing.T) {
+	const limit = 16
+	limiter, probe := &connectionLimiter{getLimit: func() int { return limit }}, &remoteConnection{host: net.IPv4(192, 0, 2, 0)}
+	limiter.recordState(probe, http.StateNew)
+	for index := range 10 * limit {
+		limiter.recordState(&remoteConnection{host: net.IPv4(192, 0, 2, byte(1+index%4))}, http.StateNew)
+	}
+	require.False(t, probe.isClosed)
+	require.Len(t, limiter.open, limit)
+}
