@@ -19,6 +19,10 @@ func DecodeLoad(load *pb.LoadRequest, data []byte) error {
 		}
 		if rest = rest[length:]; field.Content != nil && fields>>field.Number&1 == 1 {
 			recordCount++
+		} else if field.Number == loadVersionsField {
+			if _, err := countPackedVarints(field.Content); err != nil {
+				return err
+			}
 		}
 	}
 	records := make([]pb.Record, recordCount)

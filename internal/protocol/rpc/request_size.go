@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -90,11 +91,9 @@ func (s *DecodedSize) countLoadField(field Field) error {
 	case field.Number == loadVersionsField && field.Content == nil:
 		s.integerCount++
 	case field.Number == loadVersionsField:
-		for _, encoded := range field.Content {
-			if encoded < 0x80 { // the last byte of a varint
-				s.integerCount++
-			}
-		}
+		count, err := countPackedVarints(field.Content)
+		s.integerCount += count
+		return err
 	case field.Number == loadMarkField:
 		size, err := MeasureMessage(field.Content)
 		s.elementCount += size.elementCount
@@ -120,4 +119,20 @@ func visitFields(message []byte, visit func(Field) error) error {
 		message = message[length:]
 	}
 	return nil
+}
+
+var errTruncatedVarint = errors.New("a packed field ends inside a varint")
+
+// countPackedVarints refuses a last varint that does not end. A generated decoder would read
+// it past the field's end, and then take the content of the next field for fields of its message.
+func countPackedVarints(content []byte) (count int, err error) {
+	for _, encoded := range content {
+		if encoded < 0x80 { // the last byte of a varint
+			count++
+		}
+	}
+	if len(content) > 0 && content[len(content)-1] >= 0x80 {
+		return count, errTruncatedVarint
+	}
+	return count, nil
 }
