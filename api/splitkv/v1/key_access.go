@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/finchline/splitkv/internal/base/keys"
 )
@@ -76,4 +77,13 @@ func (r *LoadRequest) checkKeyAccess(allowed keys.RangeSet) error {
 		}
 	}
 	return cmp.Or(checkKeyListAccess(r.Records, (*Record).GetKey, allowed), checkKeyListAccess(r.ConditionalRecords, (*Record).GetKey, allowed))
+}
+
+// IsWithin reports whether the response reveals only keys of allowed. A stored result is
+// not bound to its request, so a caller that names another's write ID gets that write's.
+func (r *Response) IsWithin(allowed keys.RangeSet) bool {
+	isForbidden := func(key []byte) bool { return len(key) > 0 && !allowed.Contains(key) }
+	return r.Session == nil && r.RestoreStatus == nil && !isForbidden(r.Current.GetKey()) &&
+		!slices.ContainsFunc(r.Records, func(record *Record) bool { return isForbidden(record.Key) }) &&
+		!isForbidden(r.Mark.GetLastKey()) && !isForbidden(r.Mark.GetFirstConflictingKey()) && !slices.ContainsFunc(r.Mark.GetChildStarts(), isForbidden)
 }

@@ -2427,9 +2427,11 @@ type LoadRequest struct {
 	Session *LoadSession `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
 	// Set by an import. conditional_records then have no expected_versions: each is written
 	// if its key is absent, and is a conflict if its key has another value or expiry.
-	Mark          *LoadMarkRequest `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mark *LoadMarkRequest `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
+	// A node sets these to the prefixes of the caller's certificate. A probe then fences only the loads of their keys.
+	FencedPrefixes [][]byte `protobuf:"bytes,260,rep,name=fenced_prefixes,json=fencedPrefixes,proto3" json:"fenced_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -2507,6 +2509,13 @@ func (x *LoadRequest) GetSession() *LoadSession {
 func (x *LoadRequest) GetMark() *LoadMarkRequest {
 	if x != nil {
 		return x.Mark
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetFencedPrefixes() [][]byte {
+	if x != nil {
+		return x.FencedPrefixes
 	}
 	return nil
 }
@@ -3511,6 +3520,8 @@ type Response struct {
 	Participant *TxnParticipant `protobuf:"bytes,52,opt,name=participant,proto3" json:"participant,omitempty"`
 	// Only between nodes: the encoded size of those locks.
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
+	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
+	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
 	// The shard is busy with reads of this kind, so the next ones should go to any of its voters.
 	SpreadReads   bool `protobuf:"varint,70,opt,name=spread_reads,json=spreadReads,proto3" json:"spread_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3713,6 +3724,13 @@ func (x *Response) GetIntentBytes() uint32 {
 		return x.IntentBytes
 	}
 	return 0
+}
+
+func (x *Response) GetValueSequences() []uint64 {
+	if x != nil {
+		return x.ValueSequences
+	}
+	return nil
 }
 
 func (x *Response) GetSpreadReads() bool {
@@ -4569,7 +4587,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
 	"\breplayed\x18\x06 \x01(\bR\breplayed\x12,\n" +
-	"\arecords\x182 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\x91\x03\n" +
+	"\arecords\x182 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xbb\x03\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
 	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12C\n" +
@@ -4578,7 +4596,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x13idempotency_results\x18\n" +
 	" \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x121\n" +
 	"\asession\x18\v \x01(\v2\x17.splitkv.v1.LoadSessionR\asession\x12/\n" +
-	"\x04mark\x18P \x01(\v2\x1b.splitkv.v1.LoadMarkRequestR\x04mark\"\xdb\x02\n" +
+	"\x04mark\x18P \x01(\v2\x1b.splitkv.v1.LoadMarkRequestR\x04mark\x12(\n" +
+	"\x0ffenced_prefixes\x18\x84\x02 \x03(\fR\x0efencedPrefixes\"\xdb\x02\n" +
 	"\x0fLoadMarkRequest\x12:\n" +
 	"\x06action\x18\x01 \x01(\x0e2\".splitkv.v1.LoadMarkRequest.ActionR\x06action\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x0e\n" +
@@ -4683,7 +4702,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xa9\b\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xd3\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4711,7 +4730,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
-	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x12!\n" +
+	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x12(\n" +
+	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12!\n" +
 	"\fspread_reads\x18F \x01(\bR\vspreadReads\"H\n" +
 	"\vRelayAdvice\x12)\n" +
 	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\x12\x0e\n" +

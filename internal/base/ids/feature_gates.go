@@ -69,5 +69,11 @@ const (
 
 // The gates of this release. DevelopmentClusterVersion closes a gate, and ClusterVersion4 opens it.
 
+// FeatureSharedReadValues allows a retry result that refers to the values of its gets.
+const FeatureSharedReadValues = Feature(ClusterVersion4)
+
+// FeatureScopedProbes allows a load's fenced_prefixes.
+const FeatureScopedProbes = Feature(ClusterVersion4)
+
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }

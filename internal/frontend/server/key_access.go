@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/node/watch"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -38,6 +39,41 @@ func (s *Server) openWatch(caller *authenticatedConn, request *pb.WatchRequest) 
 		return nil, err
 	}
 	return s.options.OpenWatch(request)
+}
+
+var foreignResult = &pb.Failure{
+	Reason:  pb.Failure_REASON_PERMISSION_DENIED,
+	Message: "the result holds keys outside the certificate's prefixes, because another caller has used the write's ID; choose a random client ID",
+}
+
+// newForeignResultResponse replaces a response that is not within the caller's prefixes. An earlier attempt may have applied.
+func newForeignResultResponse(requestID uint64) *pb.Response {
+	return &pb.Response{Id: requestID, Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: foreignResult}
+}
+
+// hideForeignResult requires allowed, which is not nil.
+func (q queuedResponse) hideForeignResult(allowed keys.RangeSet) queuedResponse {
+	if q.response != nil && !q.response.IsWithin(allowed) {
+		return newQueuedResponse(newForeignResultResponse(q.response.Id))
+	}
+	if conflict := q.plain.Conflict; conflict != nil && !allowed.Contains(conflict.Key) {
+		return newQueuedResponse(newForeignResultResponse(q.requestID))
+	}
+	return q
+}
+
+// limitProbes keeps the caller's probes from voiding the loads of other prefixes.
+func (s *stream) limitProbes(requests []*pb.Request) {
+	for _, request := range requests {
+		if load := request.Load; load != nil {
+			load.FencedPrefixes = nil
+			if load.IsProbe() && s.server.options.GetIdentity().ClusterVersion.Allows(ids.FeatureScopedProbes) {
+				for _, prefix := range s.caller.identity.Prefixes {
+					load.FencedPrefixes = append(load.FencedPrefixes, []byte(prefix))
+				}
+			}
+		}
+	}
 }
 
 // rejectForbiddenKeys answers and removes the requests that authorizeKeys refuses.

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/security"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 var (
@@ -168,4 +169,25 @@ func TestPrefixesLimitEveryMethod(t *testing.T) {
 	for method, rule := range accessTable {
 		require.True(t, rule.role > security.RoleReadWrite || calls[method] != nil || isExempt[method], "%s needs authorizeKeys and a case here", method)
 	}
+}
+
+func TestResultOfAnotherCallerIsHidden(t *testing.T) {
+	authority, node := securitytest.NewAuthority(t), newFakeNode()
+	server, config := startServer(t, node, authority.Node), authority.NewClientTLS(t, security.RoleReadWrite, allowedPrefixes...)
+	secret := &pb.Record{Key: []byte(forbiddenKeys[0]), Version: 1}
+	for _, stored := range []*pb.Response{{Current: secret}, {Records: []*pb.Record{secret}}, {Mark: &pb.LoadMark{LastKey: secret.Key}}} {
+		node.mutex.Lock()
+		node.writeResponse = stored
+		node.mutex.Unlock()
+		for kind, open := range streamKinds {
+			stream := open(t, server.address, config)
+			sendRequests(t, stream, listKeyedRequests(allowedKey)["flat mutation"])
+			require.True(t, newForeignResultResponse(0).EqualVT(receiveResponses(t, stream, 1)[0]), kind)
+		}
+		response, err := pb.NewKVClient(dialGRPC(t, server.address, config)).Put(t.Context(), &pb.PutRequest{Key: allowedKey})
+		require.NoError(t, err)
+		require.True(t, response.EqualVT(&pb.WriteResponse{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: foreignResult}))
+	}
+	allowed := security.Identity{Prefixes: allowedPrefixes}.ListAllowedKeys()
+	require.Same(t, foreignResult, newPlainResponse(1, kv.PlainResponse{Conflict: secret}).hideForeignResult(allowed).response.GetFailure())
 }

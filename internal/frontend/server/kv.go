@@ -140,6 +140,9 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request, partial *p
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	k.server.counters.requestDurations.Observe(time.Since(start), 1)
+	if allowed := getCaller(ctx).allowedKeys; allowed != nil && !response.IsWithin(allowed) {
+		response = newForeignResultResponse(response.Id)
+	}
 	if response.Failure.GetSnapshotLost() {
 		return response, status.Error(codes.Aborted, response.Failure.Message)
 	}

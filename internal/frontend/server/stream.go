@@ -50,6 +50,7 @@ func (s *Server) newStream(conn batchConn, caller *authenticatedConn, wakeWriter
 		server: s, node: node, conn: conn, caller: caller,
 		window: newWindow(caller.connection, &s.counters.requestDurations, wakeWriter),
 	}
+	created.window.allowedKeys = caller.allowedKeys
 	created.requests.storms, created.requests.screenRequest = &created.window.storms, created.screenRequest
 	if caller.identity.Role >= security.RoleReadWrite {
 		created.requests.shedWrite = node.ShedWrite
@@ -122,6 +123,7 @@ func (s *stream) admitRequests(execute executeFunc) error {
 	}
 	if s.caller.allowedKeys != nil {
 		s.rejectForbiddenKeys(&requests, admitted)
+		s.limitProbes(requests.Messages)
 	}
 	if requests.Len() > 0 {
 		execute(requests, admitted)

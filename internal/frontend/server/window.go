@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -38,6 +39,8 @@ type window struct {
 	connection *connection
 	durations  *histogram.Durations
 	storms     stormDetector
+	// allowedKeys is nil unless the caller has prefixes.
+	allowedKeys keys.RangeSet
 	// wakeWriter is called, under mutex, when takeResponses has something new to say.
 	wakeWriter func()
 
@@ -119,6 +122,9 @@ func (w *window) isFullLocked() bool {
 func (w *window) enqueueResponse(queued queuedResponse) {
 	if w.closed {
 		return
+	}
+	if w.allowedKeys != nil {
+		queued = queued.hideForeignResult(w.allowedKeys)
 	}
 	// A local read has checked for room, but a forwarded one or a conflict has not.
 	if !queued.isSmall() && (w.queuedBytes >= 2*maxWindowBytes || !w.connection.unsent.CanKeep(queued.memoryBytes)) {

@@ -94,16 +94,21 @@ func (e *Evaluator) cacheConflictValue(current *pb.Record, hash keyHash, deadlin
 	}
 	c.creditBytes, c.loggedBytes = c.creditBytes-float64(len(current.Value)), c.loggedBytes+resultBytes
 
-	// Log time keeps the sequences ascending, also past those that only another replica still holds.
-	stored := storedResult{max(uint64(now), s.watermark, s.maxSharedSequence+1), deadline.Add(valueReuseDuration), e.detail.newConflictResult(current)}
-	if count := len(s.results); count > 0 {
-		stored.sequence = max(stored.sequence, s.results[count-1].sequence+1)
-	}
+	stored := storedResult{s.getNextSequence(now), deadline.Add(valueReuseDuration), e.detail.newConflictResult(current)}
 	watermark := s.findEvictingWatermark(s.byteCount + resultBytes - limitBytes)
 	e.retries.add(conflictValuesClient, watermark, stored)
 	e.entry.addResult(conflictValuesClient, watermark, stored)
 	*cached = cachedValue{key, stored.sequence, stored.deadline, c.loggedBytes}
 	return stored.sequence
+}
+
+// getNextSequence is for a reserved client. Log time keeps its sequences ascending, also past those that only another replica still holds.
+func (s *session) getNextSequence(logTime ids.Timestamp) uint64 {
+	sequence := max(uint64(logTime), s.watermark, s.maxSharedSequence+1)
+	if count := len(s.results); count > 0 {
+		return max(sequence, s.results[count-1].sequence+1)
+	}
+	return sequence
 }
 
 // findEvictingWatermark returns the lowest watermark that frees byteCount, or all results.
@@ -116,14 +121,14 @@ func (s *session) findEvictingWatermark(byteCount int) uint64 {
 	return watermark
 }
 
-// findCachedValue returns the value of sequence if it has conflict's key and version, and else nil.
+// findValue returns the value of a reserved client's sequence if it has expected's key and version, and else nil.
 // It aliases the table. A shared generation keeps its values whatever the watermark.
-func (t *RetryTable) findCachedValue(sequence uint64, conflict *pb.Record) []byte {
+func (t *RetryTable) findValue(client clientID, sequence uint64, expected *pb.Record) []byte {
 	for _, g := range t.generations {
-		if s := g.sessions[conflictValuesClient]; s != nil {
+		if s := g.sessions[client]; s != nil {
 			var cached pb.Response
 			if stored := s.findResult(sequence); stored != nil && cached.UnmarshalVTUnsafe(stored.detail) == nil &&
-				cached.Current.GetVersion() == conflict.Version && bytes.Equal(cached.Current.GetKey(), conflict.Key) {
+				cached.Current.GetVersion() == expected.Version && bytes.Equal(cached.Current.GetKey(), expected.Key) {
 				return cached.Current.GetValue()
 			}
 		}

@@ -70,11 +70,11 @@ type Evaluator struct {
 	// The limiters count the bytes of conflicts that are logged with their values, and run on log time.
 	conflictValueLimiter, inlineValueLimiter *rate.Limiter
 	conflictValues                           conflictValueCache
+	readValues                               readValueIndex
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
-	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
-	fenceVersion  ids.Version
-	receiptStarts [][]byte
+	loadFences           loadFences
+	receiptStarts        [][]byte
 	// answeredVersion is at least that of every write whose response has left.
 	answeredVersion ids.Version
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
@@ -115,7 +115,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		inlineValueLimiter:   rate.NewLimiter(conflictValueBytesPerSecond, inlineValueBurstBytes),
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
 		onExpiringRecord:     base.OnExpiringRecord,
-		fenceVersion:         base.LastVersion,
+		loadFences:           loadFences{shardVersion: base.LastVersion},
 		answeredVersion:      base.LastVersion,
 		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
 	}
@@ -184,6 +184,10 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	}
 	id := &write.id
 	if id.sequence != 0 {
+		if id.client.isReserved() {
+			setRejection(reservedClientID, response)
+			return nil
+		}
 		stored, acknowledged := e.retries.find(id)
 		if stored != nil {
 			return e.replayResult(write, stored, response)
@@ -219,7 +223,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 // isPostponed reports whether the write may succeed later, so that failure must not be stored as its result.
 func isPostponed(failure *pb.Failure) bool {
 	return failure == staleOperands || failure == staleExpiries || failure == attemptAborted || failure == txnTableFull ||
-		failure == versionUnknown || failure.IsLocked()
+		failure == versionUnknown || failure == noRoomForReads || failure.IsLocked()
 }
 
 func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error {
@@ -301,8 +305,7 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 			}
 			return nil
 		}
-		response.Replayed = true
-		return e.replayIdempotencyRow(write, stored.value, response)
+		return e.replayFirstResult(write, stored.value, response)
 	}
 	if failure := e.checkNewIdempotencyKey(); failure != nil && !write.request.DeleteRange.GetIsNewKey() {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
@@ -388,7 +391,7 @@ func (e *Evaluator) assignVersion() ids.Version {
 func (e *Evaluator) assignLoadVersion(load *pb.LoadRequest) ids.Version {
 	switch {
 	case load.IsProbe():
-		e.fenceVersion = e.assignVersion()
+		e.loadFences.addProbe(load, e.assignVersion())
 	case load.Session != nil:
 		e.entry.LastVersion = ids.Version(pb.GetNextTaggedVersion(uint64(e.entry.LastVersion), uint16(load.Session.VersionTag)))
 	default:

@@ -27,11 +27,11 @@ func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.Idempo
 		if stored, decodeErr = decodeRecord(row); decodeErr != nil || stored.isExpired(s.Reader.LogTime) {
 			return decodeErr == nil
 		}
-		if len(stored.value) > maxIdempotencyRowBytes {
-			return true // Earlier releases let a load store such a row. It is no transaction's result.
-		}
 		if stored.expiry == loadRowExpiry {
 			return true // An import does not continue in another cluster.
+		}
+		if !isIdempotencyRowValid(stored.value) {
+			return true // Earlier releases let a load store such a row. It is no transaction's result.
 		}
 		partition, idempotencyKey := keys.DecodeIdempotencyKey(storeKey)
 		return visit(&pb.IdempotencyResult{
@@ -69,25 +69,22 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 	response.Outcome, response.Version, response.LoadedCount = pb.Outcome_OUTCOME_APPLIED, uint64(version), uint32(len(results))
 }
 
-func isIdempotencyRowValid(value []byte) bool {
-	if len(value) > maxIdempotencyRowBytes {
-		return false
-	}
-	_, err := decodeIdempotencyRow(value)
-	return err == nil
-}
-
 func decodeIdempotencyRow(value []byte) (*pb.Response, error) {
 	response := &pb.Response{}
 	return response, fillFromIdempotencyRow(value, response)
 }
 
 func fillFromIdempotencyRow(value []byte, response *pb.Response) error {
+	stored, err := readIdempotencyRow(value)
+	if err != nil {
+		return err
+	}
+	return stored.fillResponse(response)
+}
+
+func readIdempotencyRow(value []byte) (result, error) {
 	d := decoder{data: value}
 	d.readBytes(fingerprintBytes)
 	stored := d.readResult()
-	if d.err != nil {
-		return d.err
-	}
-	return stored.fillResponse(response)
+	return stored, d.err
 }

@@ -46,7 +46,7 @@ func (e *Evaluator) evaluateMarkedLoad(write *Write, response *pb.Response) erro
 		mark.ChildStarts, isChanged = request.CloneVT().ChildStarts, true
 	case !e.keyRange.Contains(load.GetFirstMarkedKey()):
 		mark.ChildStarts, isChanged = [][]byte{bytes.Clone(load.GetFirstMarkedKey())}, true
-	case ids.Version(request.ShardVersion) >= e.fenceVersion:
+	case !e.loadFences.isFenced(load.ListRecords(), ids.Version(request.ShardVersion)):
 		if isChanged = e.advanceMark(write, mark, response); !isChanged {
 			return nil
 		}

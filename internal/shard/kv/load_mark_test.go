@@ -1,12 +1,15 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 // newMarkedLoad continues the mark of previous, which may be nil. Each record has the value "imported".
@@ -99,4 +102,35 @@ func TestMarkCountsRecordsThatItDoesNotWrite(t *testing.T) {
 	for _, loaded := range load.ConditionalRecords {
 		require.Equal(t, existing.Version, s.get(string(loaded.Key)).Version)
 	}
+}
+
+func TestProbeWithPrefixesFencesOnlyTheirKeys(t *testing.T) {
+	s := newTestShard(t)
+	created := s.createMark()
+	s.executeLoad(&pb.LoadRequest{
+		ConditionalRecords: []*pb.Record{{Key: []byte("cart/")}}, ExpectedVersions: []uint64{pb.ProbeVersion},
+		FencedPrefixes: [][]byte{[]byte("cart/"), []byte("seat/")},
+	})
+	require.EqualValues(t, 2, s.advanceMark(created, "account/1", "order/1").LoadedCount)
+	refusal := s.advanceMark(created, "order/2", "seat/1", "user/1")
+	require.Zero(t, refusal.LoadedCount)
+	require.EqualValues(t, 1, s.advanceMark(refusal, "seat/1").LoadedCount)
+}
+
+func TestLargeMarkDoesNotReplaceSmallResultInFullTable(t *testing.T) {
+	s, pool := newTestShard(t), budget.NewPool(1<<20)
+	var childStarts []string
+	for index := range pb.MaxLoadMarkChildren {
+		childStarts = append(childStarts, fmt.Sprintf("b%04000d", index))
+	}
+	s.executeMark(pb.LoadMarkRequest_ACTION_DIVIDE, s.createMark(), childStarts...)
+	id := s.newWriteID(2, false)
+	id.Watermark = 2
+	s.evaluator.retries.add(clientID{low: id.ClientLow}, 0, storedResult{1, s.now.Add(time.Minute), result{detail: make([]byte, 700)}})
+	s.evaluator.retryPool = pool
+	s.evaluator.SetRetryLimit(1)
+	pool.NewAccount().Set(2 << 20)
+	read := newMarkedLoad(pb.LoadMarkRequest_ACTION_READ, nil)
+	read.WriteId = id
+	require.Same(t, retryTableFull, s.executeRequest(&pb.Request{Load: read}).Failure)
 }

@@ -52,7 +52,7 @@ func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) err
 	load, row := write.request.Load, write.idempotency
 	owned := e.findSessionRange(load)
 	status := &pb.LoadSessionStatus{ShardStart: owned.Start, ShardEnd: owned.End}
-	isFenced := !load.IsProbe() && ids.Version(load.ExpectedVersions[len(load.ConditionalRecords)]) < e.fenceVersion
+	isFenced := !load.IsProbe() && e.loadFences.isFenced(load.ConditionalRecords, ids.Version(load.ExpectedVersions[len(load.ConditionalRecords)]))
 	if isFenced || !bytes.Equal(load.Session.ShardStart, owned.Start) {
 		response.Outcome, response.Version, response.Session = pb.Outcome_OUTCOME_APPLIED, uint64(e.entry.LastVersion), status
 		return nil

@@ -59,6 +59,8 @@ func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result
 	switch {
 	case write.isPlain() && response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 1:
 		return e.detail.newCounterResult(response.Version, response.Counters[0])
+	case len(response.Records) > 0:
+		return e.newReadResult(write, response)
 	case len(response.Current.GetValue()) <= smallValueBytes || e.admitConflictValue(response.SizeVT(), write.id.isInDoubt):
 		return newResult(response)
 	case write.idempotency != nil: // Its row has the value.
@@ -97,13 +99,16 @@ func (t *RetryTable) canKeepValue(detailBytes int) bool {
 
 // replayResult leaves the outcome unknown if the value of a conflict is not stored, fetched or cached.
 func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Response) error {
-	if err := stored.fillResponse(response); err != nil || !isValueOmitted(response) {
+	if err := stored.fillResponse(response); err != nil {
 		return err
+	}
+	if e.restoreReadValues(response); !isValueOmitted(response) {
+		return nil
 	}
 	write.restoreConflictKey(response)
 	current := response.Current
 	if current.Value = e.findConflictValue(write, current); len(current.Value) == 0 {
-		current.Value = e.retries.findCachedValue(response.Id, current)
+		current.Value = e.retries.findValue(conflictValuesClient, response.Id, current)
 	}
 	if response.Id = 0; len(current.Value) > 0 {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_CONFLICT, nil

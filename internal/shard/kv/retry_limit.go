@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -53,7 +54,8 @@ func (e *Evaluator) getUsedRetryShare(write *Write) (usedShare float64) {
 		return 0
 	}
 	if s, holder := t.findSession(id.client); s == nil {
-		if t.sessionCount < maxSessionCount && t.hasAcknowledgingClient(id.client.high) && !e.isRetryReserveExhausted() {
+		// A merge's child can inherit more than maxSessionCount.
+		if t.ownSessionCount < maxSessionCount && t.hasAcknowledgingClient(id.client.high) && !e.isRetryReserveExhausted() {
 			return 0
 		}
 		usedShare = float64(t.sessionCount) / maxSessionCount
@@ -96,8 +98,9 @@ func (e *Evaluator) getRetryPoolShare() float64 {
 
 // getMaxResultBytes bounds the memory of the write's result in a table that has no room for large values.
 func (w *Write) getMaxResultBytes() int {
-	if w.phase != nil {
-		return maxIdempotencyRowBytes
+	// A mark, a receipt, a restore's status and the records of gets are far larger than the request that asks for them.
+	if load := w.request.GetLoad(); w.phase != nil || load.GetMark() != nil || load.GetSession() != nil || w.request.GetRestoreStep() != nil {
+		return math.MaxInt
 	}
 	if w.request == nil && len(w.operands) == 0 {
 		return storedResultBytes

@@ -2,10 +2,12 @@ package kv
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -53,7 +55,30 @@ func TestRepeatedMergesKeepNoExpiredResults(t *testing.T) {
 		right := &RetryTable{}
 		right.add(clientID{high: 1, low: uint64(logTime)}, 0, storedResult{sequence: 1, deadline: logTime + lifetime})
 		right.add(clientID{high: 2}, 0, storedResult{sequence: uint64(logTime + 1), deadline: logTime + lifetime})
-		table = MergeRetryTables(logTime, table, right)
+		table = MergeRetryTables(logTime, table.Clone(), right.Clone())
 	}
-	require.Equal(t, (lifetime+2)*sessionBytes+2*(lifetime+1)*storedResultBytes, table.GetSize())
+	require.Equal(t, 2*(lifetime+1)*(sessionBytes+storedResultBytes), table.GetSize())
+}
+
+func TestMergeCopiesNoResult(t *testing.T) {
+	parents := []*RetryTable{{}, {}}
+	for sequence := range uint64(40_000) {
+		parents[sequence%2].add(clientID{low: 1}, 0, storedResult{sequence: sequence + 1, deadline: 1})
+	}
+	merged := MergeRetryTables(0, parents[0].Clone(), parents[1].Clone())
+	require.Zero(t, merged.ownBytes)
+	require.Equal(t, parents[0].GetSize()+parents[1].GetSize(), merged.GetSize())
+}
+
+func TestInheritedClientsDoNotEndExemption(t *testing.T) {
+	s, parents := newTestShard(t), []*RetryTable{{}, {}}
+	deadline := s.now.Add(time.Minute)
+	for client := range uint64(maxSessionCount) {
+		parents[client%2].add(clientID{high: 1, low: client}, 0, storedResult{deadline: deadline})
+	}
+	parents[0].add(clientID{low: 1}, 2, storedResult{sequence: 2, deadline: deadline})
+	s.evaluator.retries = MergeRetryTables(s.now, parents[0].Clone(), parents[1].Clone()).Clone()
+	hold := newHold("seat", 0)
+	hold.WriteId = s.newWriteID(1, false)
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(hold).Outcome)
 }

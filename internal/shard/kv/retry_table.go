@@ -78,8 +78,8 @@ type RetryTable struct {
 	// session has its watermark. Its sessions in shared generations may hold further results.
 	generations []*generation
 	logTime     ids.Timestamp
-	// The sums over generations. ownBytes omits the shared ones.
-	byteCount, ownBytes, sessionCount int
+	// The sums over generations. ownBytes and ownSessionCount omit the shared ones.
+	byteCount, ownBytes, sessionCount, ownSessionCount int
 	// recent saves most lookups, because one client's writes come in runs. conflictValuesClient interrupts those, and has the second.
 	recent [2]locatedSession
 }
@@ -171,7 +171,7 @@ func (t *RetryTable) Clone() *RetryTable {
 	for _, g := range t.generations {
 		g.share()
 	}
-	t.ownBytes = 0
+	t.ownBytes, t.ownSessionCount = 0, 0
 	clone := *t
 	clone.generations = slices.Clone(t.generations)
 	return &clone
@@ -242,10 +242,11 @@ func (t *RetryTable) countChange(g *generation, byteCount, sessionCount int) {
 	t.byteCount += byteCount
 	t.ownBytes += byteCount
 	t.sessionCount += sessionCount
+	t.ownSessionCount += sessionCount
 }
 
 func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult) {
-	if !t.canKeepValue(len(stored.detail)) && client != conflictValuesClient { // earlier releases logged and stored every value
+	if !t.canKeepValue(len(stored.detail)) && !client.isReserved() { // earlier releases logged and stored every value
 		stored.result = stored.omitConflictValue()
 	}
 	s, g := t.getMutableSession(client)
@@ -284,7 +285,7 @@ func (t *RetryTable) prune(logTime ids.Timestamp) {
 		if g.deadline < logTime || len(g.sessions) == 0 {
 			t.byteCount, t.sessionCount = t.byteCount-g.byteCount, t.sessionCount-len(g.sessions)
 			if t.generations = slices.Delete(t.generations, index, index+1); !g.isShared() {
-				t.ownBytes -= g.byteCount
+				t.ownBytes, t.ownSessionCount = t.ownBytes-g.byteCount, t.ownSessionCount-len(g.sessions)
 			}
 		}
 	}

@@ -94,6 +94,10 @@ func (e *Evaluator) stagePhase(write *Write, response *pb.Response) (reservation
 		setRejection(pb.NewOversizedReadsFailure(), response)
 		return nil
 	}
+	if failure := e.checkReadRoom(write, response.Records, write.phase.Prepared.GetRecords()); failure != nil {
+		setRejection(failure, response)
+		return nil
+	}
 	counters := response.Counters
 	for index := range write.mutations {
 		// A caller that has heard a commit expects its increment in the next result, although its release may be late.
