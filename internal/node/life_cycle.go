@@ -147,7 +147,7 @@ func (s *replicaSet) startCreatedReplica(previous *statepb.Catalog, options repl
 // Retire implements replica.LifeCycle. A frozen child stays pending until its own
 // children let it retire, so an ancestor outlasts its pending descendants at any depth.
 func (s *replicaSet) Retire(parent *replica.Replica) {
-	if s.isNeededByChild(parent.ShardID()) || s.isNeededByMerge(parent) || s.isNeededForRecovery(s.shared.Catalog.Get(parent.ShardID())) {
+	if s.isNeededByChild(parent.ShardID()) || s.isNeededByMerge(parent) || s.retainForRecovery(s.shared.Catalog.Get(parent.ShardID())) {
 		return
 	}
 	s.recordMissedCutoverEpoch(parent)
@@ -167,9 +167,9 @@ func (s *replicaSet) recordMissedCutoverEpoch(r *replica.Replica) {
 	})
 }
 
-// IsAbsentFromSuccessors implements replica.LifeCycle. Children keep their parent's replica IDs.
-func (s *replicaSet) IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool {
-	return replicagc.IsAbsentFromSuccessors(s.node.routes, shard, id, node)
+// IsAbsentFromSuccessors implements replica.LifeCycle.
+func (s *replicaSet) IsAbsentFromSuccessors(shard *pb.Shard, node ids.NodeID) bool {
+	return replicagc.IsAbsentFromSuccessors(s.node.routes, shard, node)
 }
 
 // holdsShardOrAncestor reports whether the node has a store from which it may yet reach shard's cutover.

@@ -159,6 +159,6 @@ func (s *replicaSet) canFinishMergeLocked(record *pb.Split, acceptsLag bool) boo
 			return true
 		}
 		view := r.View()
-		return !reshard.IsFrozen(view.Shard, view.Split) && (!acceptsLag || view.Leader == 0)
+		return !reshard.IsFrozen(view.Shard, view.Split) && (!acceptsLag || !s.isApproachingCutover(view))
 	})
 }

@@ -28,6 +28,8 @@ type replicaSet struct {
 	confirmedRemovals sync.Map
 	// spaceRefusals maps an ids.ShardID to its spaceRefusal.
 	spaceRefusals sync.Map
+	// retainedAncestors holds the ids.ShardID of each replica that only retainForRecovery keeps.
+	retainedAncestors sync.Map
 	// damagedCount is the number of damaged replicas at the last removeStaleReplicas.
 	damagedCount atomic.Uint32
 

@@ -74,10 +74,10 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	}
 	// An ancestor that still hears from its leader will create the shard for
 	// free. One that does not is no obstacle, because stores share no keys.
+	// A merge changes the replica IDs of its right parent, so any ancestor of a voter counts.
 	for _, r := range s.listLocked() {
 		view := r.View()
-		if shard != ids.SystemShard && r.ShardID() != ids.SystemShard && r.ID() == id && r.ShardID() < shard &&
-			view.Shard.Range().Overlaps(offer.Shard.Range()) && !view.IsFrozen && view.Leader != 0 {
+		if isAncestor(view.Shard, offer.Shard) && (r.ID() == id || offer.Shard.FindReplica(id).IsVoter()) && s.isApproachingCutover(view) {
 			r.Wake()
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}

@@ -43,9 +43,11 @@ func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
 	}
 	shard := offer.Shard.ShardID()
 	if freeBytes < neededBytes {
+		refusal := spaceRefusal{neededBytes: neededBytes, estimatedBytes: int64(offer.EstimatedBytes), time: s.shared.Runtime.Elapsed()}
 		if record != nil {
-			s.spaceRefusals.Store(shard, spaceRefusal{neededBytes, int64(offer.EstimatedBytes), s.shared.Log.Group(shard).LastEntry()})
+			refusal.lastEntry = s.shared.Log.Group(shard).LastEntry()
 		}
+		s.spaceRefusals.Store(shard, refusal)
 		return errors.New(s.describeSpaceShortage(neededBytes, freeBytes))
 	}
 	s.spaceRefusals.Delete(shard)
@@ -62,6 +64,15 @@ type spaceRefusal struct {
 	neededBytes    int64
 	estimatedBytes int64
 	lastEntry      ids.EntryID
+	// time is a Runtime.Elapsed.
+	time time.Duration
+}
+
+// isSnapshotShortOfSpace reports whether a running replica of shard keeps offering a snapshot that does not fit.
+func (s *replicaSet) isSnapshotShortOfSpace(shard ids.ShardID) bool {
+	stored, _ := s.spaceRefusals.Load(shard)
+	refusal, isFound := stored.(spaceRefusal)
+	return isFound && s.shared.Runtime.Elapsed() < refusal.time+discardTimeout
 }
 
 // findSpaceRefusal returns the last refusal for record, unless its log has changed since.

@@ -302,11 +302,12 @@ func (s *scenario) startWithUnreadableParent() {
 
 // installChildrenAfterVoterFails splits after stopParent, and kills the other voter before the follower has the children's snapshots.
 func (s *scenario) installChildrenAfterVoterFails(stopParent func(*scenario)) (rightID uint64) {
-	s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && s.other.IsRunning() })
+	s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && s.other.IsRunning() && !s.follower.isDiskFull })
 	stopParent(s)
 	split := s.completeSplit()
 	s.put(rightKey, "1")
-	s.waitForParentDeletion(s.Machines...)
+	s.waitForParentDeletion(s.leader, s.other)
+	s.deleteParentForLackOfSpace(s.follower)
 	s.other.Kill()
 	s.WaitUntil("both children are installed", func() bool { return s.failpointCounts[s.follower]["snapshot.install.after"] >= 2 })
 	s.RunFor(5 * time.Second)

@@ -169,9 +169,9 @@ func TestOldDiskRecoversChildrenThatComeBySnapshot(t *testing.T) {
 			s.other.Kill()
 			split := s.completeSplit()
 			s.waitForParentDeletion(s.leader, s.follower)
-			defer s.Network.Drop(isSnapshot).Release()
+			defer s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && !s.other.isDiskFull }).Release()
 			s.other.Start()
-			s.waitForParentDeletion(s.other)
+			s.deleteParentForLackOfSpace(s.other)
 			return s.other.Disk.Clone(), split
 		},
 	}

@@ -23,8 +23,6 @@ type Replica struct {
 	Record *statepb.Catalog
 	// Applied is the descriptor that it has applied, or nil if it is damaged.
 	Applied *pb.Shard
-	// Inherited, if set, is the descriptor with the replica IDs that the children have.
-	Inherited *pb.Shard
 	// IsRemovalConfirmed means that a leader's reply has passed ConfirmsRemoval.
 	IsRemovalConfirmed bool
 }
@@ -73,18 +71,14 @@ func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []R
 // maySpareSnapshot reports whether parent may yet build a child that is not among the node's replicas,
 // or lead another member to its cutover. One that is damaged, or that no child lists, does neither.
 func (c *Collector) maySpareSnapshot(parent Replica, replicas []Replica) bool {
-	shard, id := parent.Record.Shard, ids.ReplicaID(parent.Record.ReplicaId)
-	if member := parent.Inherited.FindReplicaOnNode(c.Self); member != nil {
-		shard, id = parent.Inherited, member.ReplicaID()
-	}
-	if parent.Applied == nil || IsAbsentFromSuccessors(c.Routes, shard, id, c.Self) {
+	shard := parent.Record.Shard
+	if parent.Applied == nil || IsAbsentFromSuccessors(c.Routes, shard, c.Self) {
 		return false
 	}
 	for _, route := range c.Routes.List(shard.Range()) {
 		isRunning := slices.ContainsFunc(replicas, func(r Replica) bool { return r.Applied.GetId() == route.Shard.Id })
 		for _, member := range route.Shard.Replicas {
-			if member.ReplicaID() == id && !isRunning ||
-				member.NodeID() != c.Self && shard.FindReplica(member.ReplicaID()).NodeID() == member.NodeID() {
+			if isSelf := member.NodeID() == c.Self; isSelf && !isRunning || !isSelf && shard.FindReplicaOnNode(member.NodeID()) != nil {
 				return true
 			}
 		}
@@ -130,7 +124,7 @@ func (c *Collector) getFinalState(r Replica) (state statepb.Catalog_State, isSta
 	case HasEstablishedSuccessors(c.Routes, shard):
 		return statepb.Catalog_STATE_RETIRED, true
 	default: // It may have left before the split, or the children may have had leaders that removed it.
-		return statepb.Catalog_STATE_REMOVED, IsAbsentFromSuccessors(c.Routes, shard, id, c.Self)
+		return statepb.Catalog_STATE_REMOVED, IsAbsentFromSuccessors(c.Routes, shard, c.Self)
 	}
 }
 
@@ -141,10 +135,10 @@ func HasEstablishedSuccessors(routes *routing.Table, shard *pb.Shard) bool {
 		!slices.ContainsFunc(routes.List(shard.Range()), func(route *pb.Route) bool { return route.Term == 0 })
 }
 
-// IsAbsentFromSuccessors reports whether newer shards own all of shard's keys, and none lists replica id on node.
-// Until a successor is known to exist on a majority, any ID counts, because a merge changes those of its right parent.
-func IsAbsentFromSuccessors(routes *routing.Table, shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool {
+// IsAbsentFromSuccessors reports whether newer shards own all of shard's keys, and none lists node.
+// Replica IDs cannot be compared, because a merge changes those of its right parent.
+func IsAbsentFromSuccessors(routes *routing.Table, shard *pb.Shard, node ids.NodeID) bool {
 	return routes.IsSuperseded(shard) && !slices.ContainsFunc(routes.List(shard.Range()), func(route *pb.Route) bool {
-		return route.Shard.FindReplica(id).NodeID() == node || route.Term == 0 && route.Shard.FindReplicaOnNode(node) != nil
+		return route.Shard.FindReplicaOnNode(node) != nil
 	})
 }

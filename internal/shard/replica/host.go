@@ -116,9 +116,8 @@ type LifeCycle interface {
 	// Retire destroys a parent whose children exist on a majority, unless a
 	// local child still needs it.
 	Retire(parent *Replica)
-	// IsAbsentFromSuccessors reports whether other shards own all of shard's keys,
-	// and none lists its replica id on node.
-	IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool
+	// IsAbsentFromSuccessors reports whether other shards own all of shard's keys, and none lists node.
+	IsAbsentFromSuccessors(shard *pb.Shard, node ids.NodeID) bool
 	// MarkCorrupt stops a replica whose store is corrupt or unreadable, until its files verify or peers rebuild it.
 	MarkCorrupt(replica *Replica, err error)
 	// MarkLineageCorrupt is MarkCorrupt for the replica of shard, and for each

@@ -179,11 +179,10 @@ func (s *splitReporter) tickFrozen() {
 		}
 	}
 	s.frozenTicks++
-	inherited := reshard.DescribeAsInherited(r.applied.Shard, r.applied.Split)
 	isAwaited := func(member *pb.Replica) bool {
 		id := member.ReplicaID()
 		return id != r.id && !s.cutOver[id] && !slices.Contains(s.withoutAncestor, id) &&
-			!r.shared.LifeCycle.IsAbsentFromSuccessors(inherited, inherited.FindReplicaOnNode(member.NodeID()).ReplicaID(), member.NodeID())
+			!r.shared.LifeCycle.IsAbsentFromSuccessors(r.applied.Shard, member.NodeID())
 	}
 	isOverdue := s.frozenTicks >= int(r.GetRetireTimeout()/TickInterval) || !slices.ContainsFunc(members, isAwaited)
 	if count := 1 + len(s.cutOver); count == len(members) || isOverdue && count > len(members)/2 {

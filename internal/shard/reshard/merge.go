@@ -82,13 +82,3 @@ func AdvanceGeneration(shard *pb.Shard, previous, next *pb.Split) *pb.Shard {
 	advanced.Generation++
 	return advanced
 }
-
-// DescribeAsInherited returns a frozen parent with the replica IDs that the children of record have.
-func DescribeAsInherited(parent *pb.Shard, record *pb.Split) *pb.Shard {
-	if !record.HasRightParent(parent.ShardID()) {
-		return parent
-	}
-	inherited := parent.CloneVT()
-	inherited.Replicas = record.Parents[0].Shard.Replicas
-	return inherited
-}
