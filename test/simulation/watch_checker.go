@@ -78,14 +78,19 @@ func (w *Watcher) checkPartition(partition string, received []int, logged []logg
 	if w.request.IncludeExisting {
 		w.checkExisting(records, logged[:skippedCount])
 	}
+	putTimes := map[string]ids.Timestamp{} // A load or a release may write a record that has expired.
 	for offset, position := range received {
 		event, expected := w.Events[position], logged[skippedCount+offset]
-		previous := records[string(event.Record.Key)]
+		previous, expiry := records[string(event.Record.Key)], ids.Timestamp(event.Record.ExpiresAtMicros)
 		switch {
 		case !event.EqualVT(expected.WatchEvent):
 			c.Failf("the watch had {%v} in place of {%v}", event, expected.WatchEvent)
 		case expected.logTime < w.marks[position]:
 			c.Failf("{%v} of time %d followed the mark %d", event, expected.logTime, w.marks[position])
+		case event.Kind == pb.WatchEvent_KIND_PUT && previous.GetVersion() >= event.Record.Version:
+			c.Failf("{%v} did not raise the version of {%v}", event, previous)
+		case event.Kind == pb.WatchEvent_KIND_EXPIRE && !w.MayMeetLocks && expiry > w.establishedAt && max(expiry, putTimes[string(event.Record.Key)]) < w.marks[position]:
+			c.Failf("{%v} followed the mark %d", event, w.marks[position])
 		case offset > 0 && logged[skippedCount+offset-1].index == expected.index && w.responseNumbers[received[offset-1]] != w.responseNumbers[position]:
 			c.Failf("the entry of {%v} was divided between responses", event)
 		case event.Kind == pb.WatchEvent_KIND_EXPIRE && (!hasExpired(event.Record, expected.logTime) || previous != nil && !previous.EqualVT(event.Record)):
@@ -100,6 +105,7 @@ func (w *Watcher) checkPartition(partition string, received []int, logged []logg
 			}
 		}
 		applyEvent(records, event)
+		putTimes[string(event.Record.Key)] = expected.logTime
 	}
 	for _, record := range records {
 		if hasExpired(record, w.CompleteBefore.Add(-maxExpiryDelay)) {

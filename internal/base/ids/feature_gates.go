@@ -68,6 +68,10 @@ const (
 )
 
 // The gates of this release. DevelopmentClusterVersion closes a gate, and ClusterVersion4 opens it.
+const (
+	// FeatureExpiryMarks allows a log entry to state the time before which watched expiries are logged.
+	FeatureExpiryMarks = Feature(ClusterVersion4)
+)
 
 // FeatureSharedReadValues allows a retry result that refers to the values of its gets.
 const FeatureSharedReadValues = Feature(ClusterVersion4)

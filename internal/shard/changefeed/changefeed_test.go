@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -63,14 +64,28 @@ func TestLeaseOnlyGrowsAndStaysSmall(t *testing.T) {
 func TestFullExpiryIndexKeepsTheEarliestKeysAndAsksForTheOthers(t *testing.T) {
 	index := ExpiryIndex{MaxBytes: 2 * bucketOverheadBytes}
 	for _, second := range []ids.Timestamp{3, 1, 4, 2} {
-		index.Add(fmt.Append(nil, int64(second)), second*1_000_000)
+		index.Add(fmt.Append(nil, int64(second)), second*1_000_000, second*1_000_000)
 	}
 	require.Equal(t, [][]byte{[]byte("1")}, index.TakeDue(1_999_999, 10))
 	require.Equal(t, [][]byte{[]byte("2")}, index.TakeDue(9_000_000, 10))
 	require.False(t, index.IsEmpty())
-	_, isNeeded := index.BeginRescan(2_000_000)
+	_, _, isNeeded := index.BeginRescan(2_000_000)
 	require.False(t, isNeeded)
-	floor, isNeeded := index.BeginRescan(3_000_000)
+	floor, minExpiry, isNeeded := index.BeginRescan(3_000_000)
+	require.EqualValues(t, 3_000_000, minExpiry)
 	require.True(t, isNeeded && floor >= 2_000_000 && floor < 3_000_000)
 	require.Zero(t, index.GetByteCount())
+}
+
+func TestMinExpiryCoversPostponedAndForgottenKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		index := ExpiryIndex{MaxBytes: rapid.IntRange(1, 8).Draw(t, "bucketCount") * bucketOverheadBytes}
+		expected := ids.Timestamp(math.MaxInt64)
+		for range rapid.IntRange(0, 12).Draw(t, "keyCount") {
+			expiry := ids.Timestamp(rapid.IntRange(1, 1_000_000).Draw(t, "expiry"))
+			index.Add([]byte("key"), expiry, expiry+rapid.SampledFrom([]ids.Timestamp{0, 0, 700_000}).Draw(t, "postponement"))
+			expected = min(expected, expiry)
+		}
+		require.Equal(t, expected, index.FindMinExpiry())
+	})
 }

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -33,11 +34,15 @@ type ExpiryIndex struct {
 	byteCount int
 	// horizon is zero, or the earliest dueTime for which keys have been forgotten.
 	horizon ids.Timestamp
+	// minForgottenExpiry is valid with horizon.
+	minForgottenExpiry ids.Timestamp
+	// No later bucket has a key that expires before its own BucketDuration.
+	lastPostponedDueTime ids.Timestamp
 }
 
 type expiryBucket struct {
-	// Its keys expire in the BucketDuration that ends at dueTime.
-	dueTime ids.Timestamp
+	// Its keys are to be checked in the BucketDuration that ends at dueTime. None expires before minExpiry.
+	dueTime, minExpiry ids.Timestamp
 	// Each key follows its length, a uvarint.
 	keys []byte
 }
@@ -46,25 +51,30 @@ func roundUpToBucket(expiry ids.Timestamp) ids.Timestamp {
 	return (min(max(expiry, 1), pb.MaxExpiryMicros) + bucketMicros - 1) / bucketMicros * bucketMicros
 }
 
-// Add copies key, unless its expiry is beyond the horizon.
-func (x *ExpiryIndex) Add(key []byte, expiry ids.Timestamp) {
-	dueTime := roundUpToBucket(expiry)
+// Add copies key, unless checkTime is beyond the horizon. That is expiry, or later for a postponed key.
+func (x *ExpiryIndex) Add(key []byte, expiry, checkTime ids.Timestamp) {
+	dueTime := roundUpToBucket(checkTime)
 	for x.byteCount >= x.MaxBytes && len(x.buckets) > 0 && x.isKept(dueTime) {
 		last := len(x.buckets) - 1
 		if x.lowerHorizon(max(x.buckets[last].dueTime, dueTime)); x.buckets[last].dueTime > dueTime {
 			x.byteCount -= bucketOverheadBytes + len(x.buckets[last].keys)
+			x.recordForgotten(x.buckets[last].minExpiry)
 			x.buckets = slices.Delete(x.buckets, last, last+1)
 		}
 	}
 	if !x.isKept(dueTime) {
+		x.recordForgotten(expiry)
 		return
 	}
 	position, exists := slices.BinarySearchFunc(x.buckets, dueTime, func(b expiryBucket, t ids.Timestamp) int { return cmp.Compare(b.dueTime, t) })
 	if !exists {
-		x.buckets, x.byteCount = slices.Insert(x.buckets, position, expiryBucket{dueTime: dueTime}), x.byteCount+bucketOverheadBytes
+		x.buckets, x.byteCount = slices.Insert(x.buckets, position, expiryBucket{dueTime: dueTime, minExpiry: expiry}), x.byteCount+bucketOverheadBytes
 	}
 	b := &x.buckets[position]
-	x.byteCount -= len(b.keys)
+	b.minExpiry = min(b.minExpiry, expiry)
+	if x.byteCount -= len(b.keys); checkTime > expiry {
+		x.lastPostponedDueTime = max(x.lastPostponedDueTime, dueTime)
+	}
 	b.keys = append(binary.AppendUvarint(b.keys, uint64(len(key))), key...)
 	x.byteCount += len(b.keys)
 }
@@ -74,9 +84,30 @@ func (x *ExpiryIndex) isKept(dueTime ids.Timestamp) bool {
 }
 
 func (x *ExpiryIndex) lowerHorizon(dueTime ids.Timestamp) {
+	if x.horizon == 0 {
+		x.minForgottenExpiry = math.MaxInt64
+	}
 	if x.isKept(dueTime) {
 		x.horizon = dueTime
 	}
+}
+
+func (x *ExpiryIndex) recordForgotten(expiry ids.Timestamp) {
+	x.minForgottenExpiry = min(x.minForgottenExpiry, expiry)
+}
+
+// FindMinExpiry returns a time before which no key expires that the index has, or has forgotten since BeginRescan.
+func (x *ExpiryIndex) FindMinExpiry() ids.Timestamp {
+	minExpiry := ids.Timestamp(math.MaxInt64)
+	if x.horizon != 0 {
+		minExpiry = x.minForgottenExpiry
+	}
+	for _, b := range x.buckets {
+		if minExpiry = min(minExpiry, b.minExpiry); b.dueTime >= x.lastPostponedDueTime {
+			break
+		}
+	}
+	return minExpiry
 }
 
 // HasDue reports whether TakeDue would return a key.
@@ -119,13 +150,13 @@ func (x *ExpiryIndex) ListKeys(within keys.Range, deadline ids.Timestamp, maxCou
 }
 
 // BeginRescan reports whether forgotten keys may be due by deadline. If so, the index accepts
-// every expiry again, and the caller must add the stored keys that expire after floor.
-func (x *ExpiryIndex) BeginRescan(deadline ids.Timestamp) (floor ids.Timestamp, isNeeded bool) {
+// every expiry again, and the caller must add the stored keys that expire after floor, or have expired. None that it lacks precedes minExpiry.
+func (x *ExpiryIndex) BeginRescan(deadline ids.Timestamp) (floor, minExpiry ids.Timestamp, isNeeded bool) {
 	if x.isKept(deadline) || x.byteCount > x.MaxBytes/2 && len(x.buckets) > 0 && x.buckets[0].dueTime <= x.horizon {
-		return 0, false
+		return 0, 0, false
 	}
 	floor, x.horizon = x.horizon-bucketMicros, 0
-	return floor, true
+	return floor, x.minForgottenExpiry, true
 }
 
 // IsEmpty reports whether the index has no key, and has forgotten none.

@@ -15,9 +15,14 @@ const (
 	maxMarkCount = 1024
 )
 
-// GetCompleteBefore returns a time before which every commit has its changes in the entries through that of applied.
-func GetCompleteBefore(applied *statemachine.Applied) ids.Timestamp {
-	return applied.Txns.GetResolvedTime(keys.Range{}, applied.LogTime)
+// GetCompleteBefore returns a time before which every commit and every watched expiry has its
+// changes in the entries through that of applied, or zero. Without ids.FeatureExpiryMarks, it does not cover expiries.
+func GetCompleteBefore(applied *statemachine.Applied, version ids.ClusterVersion) ids.Timestamp {
+	loggedBefore := applied.ExpiryMark
+	if loggedBefore == 0 && !version.Allows(ids.FeatureExpiryMarks) {
+		loggedBefore = applied.LogTime
+	}
+	return applied.Txns.GetResolvedTime(keys.Range{}, loggedBefore)
 }
 
 type mark struct {

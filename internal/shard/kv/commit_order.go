@@ -55,7 +55,7 @@ func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
 	if len(write.watched) == 0 || !e.txns.HasLocks() {
 		return nil
 	}
-	isLoad, isPrepare := write.request.GetLoad() != nil, write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE
+	isLoad, isPrepare := write.request.GetLoad() != nil, write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE && write.changesRecords()
 	for index := range write.watched {
 		fetched := &write.watched[index]
 		if isLoad || e.records.get(fetched.hashedKey, &fetched.record).isExpired(e.entry.LogTime) ||
@@ -70,8 +70,7 @@ func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
 
 // refuseUnorderedMutations follows the staging of write, so that a conflict does not wait.
 func (e *Evaluator) refuseUnorderedMutations(write *Write, response *pb.Response) bool {
-	if len(write.watched) == 0 || !e.txns.HasLocks() ||
-		!slices.ContainsFunc(write.mutations, func(m mutation) bool { return m.kind != pb.Mutation_KIND_GET }) {
+	if len(write.watched) == 0 || !e.txns.HasLocks() || !write.changesRecords() {
 		return false
 	}
 	failure := e.checkArrivalOrder(write, keys.GetPartitionRange(write.watched[0].key))
@@ -79,6 +78,10 @@ func (e *Evaluator) refuseUnorderedMutations(write *Write, response *pb.Response
 		setRejection(failure, response)
 	}
 	return failure != nil
+}
+
+func (w *PreparedWrite) changesRecords() bool {
+	return slices.ContainsFunc(w.mutations, func(m mutation) bool { return m.kind != pb.Mutation_KIND_GET })
 }
 
 // checkReleaseOrder spares a prepare any wait: what committed before its transaction was sent has an earlier intent.

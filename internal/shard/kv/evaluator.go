@@ -38,6 +38,8 @@ type TimeBounds struct {
 	Earliest, Latest ids.Timestamp
 	// Hybrid becomes Entry.HybridTime.
 	Hybrid ids.Timestamp
+	// ExpiryMark, up to the entry's log time, becomes Entry.ExpiryMark.
+	ExpiryMark ids.Timestamp
 }
 
 // Base is the applied state on which a leader starts to evaluate.
@@ -53,7 +55,7 @@ type Base struct {
 	// RetryPool is charged for all retry tables of the node. It may be nil.
 	RetryPool *budget.Pool
 	// OnExpiringRecord, if set, learns of each record with a TTL that the Evaluator writes, and when to check it.
-	OnExpiringRecord func(userKey []byte, expiry ids.Timestamp)
+	OnExpiringRecord func(userKey []byte, expiry, checkTime ids.Timestamp)
 }
 
 // Evaluator builds one leader's log entries, in order. Its state assumes that
@@ -79,7 +81,7 @@ type Evaluator struct {
 	answeredVersion ids.Version
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
-	onExpiringRecord     func(userKey []byte, expiry ids.Timestamp)
+	onExpiringRecord     func(userKey []byte, expiry, checkTime ids.Timestamp)
 
 	// The entry being built.
 	entry   entryBuilder
@@ -96,6 +98,9 @@ type Evaluator struct {
 	emptyResponse *pb.Response
 	// staged holds the outcome of each mutation, while a later one may still conflict.
 	staged []record
+	// deferred takes the records of the write that is being evaluated, if defersRecords is set.
+	deferred      []deferredRecord
+	defersRecords bool
 }
 
 // NewEvaluator returns an Evaluator for the leader of term.
@@ -138,7 +143,9 @@ func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	if e.shardTime = e.entry.LogTime; e.shardTime > now.Latest {
 		e.shardTime = now.Earliest
 	}
-	e.entry.HybridTime = now.Hybrid
+	if e.entry.HybridTime, e.entry.ExpiryMark = now.Hybrid, 0; e.clusterVersion.Allows(ids.FeatureExpiryMarks) {
+		e.entry.ExpiryMark = min(now.ExpiryMark, e.entry.LogTime)
+	}
 	e.entry.begin()
 	e.retries.prune(e.entry.LogTime)
 }
@@ -227,6 +234,9 @@ func isPostponed(failure *pb.Failure) bool {
 }
 
 func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error {
+	if e.defersRecords = write.mayRepeatKey(); e.defersRecords {
+		defer e.logDeferredRecords()
+	}
 	if write.request == nil {
 		e.evaluateTxn(write, response)
 		return nil
@@ -373,7 +383,7 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 func (e *Evaluator) Purge(storeKeys [][]byte) {
 	for _, storeKey := range storeKeys {
 		// Other writes see the row as absent either way, so the overlay needs no deletion.
-		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) && !e.isLocked(keys.UserKey(storeKey)) {
+		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) && !e.isExpiryLocked(keys.UserKey(storeKey)) {
 			e.entry.addEffect(storeKey, record{})
 		}
 	}
@@ -401,8 +411,11 @@ func (e *Evaluator) assignLoadVersion(load *pb.LoadRequest) ids.Version {
 }
 
 func (e *Evaluator) putRecord(userKey hashedKey, r record) {
-	e.records.put(e.index, userKey, r)
-	e.logRecord(userKey.key, r)
+	if e.records.put(e.index, userKey, r); e.defersRecords {
+		e.deferred = append(e.deferred, deferredRecord{userKey.key, r})
+	} else {
+		e.logRecord(userKey.key, r)
+	}
 }
 
 // logRecord is the part of putRecord that leaves out the overlay.
@@ -410,7 +423,7 @@ func (e *Evaluator) logRecord(userKey []byte, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
 	e.entry.addEffect(e.storeKey, r)
 	if r.expiry != 0 && e.onExpiringRecord != nil {
-		e.onExpiringRecord(userKey, r.expiry)
+		e.onExpiringRecord(userKey, r.expiry, r.expiry)
 	}
 	e.conflictValues.creditBytes += float64(len(r.value))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // An expiry usually leaves no trace in the log. In a watched range, the leader logs each
-// one with the record that expired, before any write of its key, and never under a lock.
+// one with the record that expired, before any write that replaces or tests its key, and never under a lock that readers wait for.
 
 // maxExpiryBytes bounds the records with a TTL that one write or one DueRecords keeps, and so what they add to an entry.
 const maxExpiryBytes = 512 << 10
@@ -63,7 +63,7 @@ func (r *watchedReader) readRecord(key hashedKey) (watchedRecord, error) {
 	return read, err
 }
 
-// FetchWatched follows Fetch, and reads the records in watched that writes may replace. Its results are those of Fetch.
+// FetchWatched follows Fetch, and reads the records in watched that writes may replace or test. Its results are those of Fetch.
 func FetchWatched(source RowSource, cached CachedVersions, watched keys.RangeSet, writes []Write) (writeCount, rowBytes int, _ error) {
 	reader := watchedReader{source: source, cached: cached}
 	for ; writeCount < len(writes) && rowBytes < maxFetchBytes; writeCount++ {
@@ -71,7 +71,7 @@ func FetchWatched(source RowSource, cached CachedVersions, watched keys.RangeSet
 		if release := write.request.GetResolution(); release.GetCommitVersion() != 0 {
 			write.releasesWatched = slices.ContainsFunc(watched, keys.GetPartitionRange(release.Participant.GetKey()).Overlaps)
 		}
-		for key := range write.iterateWrittenKeys {
+		for key := range write.iterateKeys {
 			if !watched.Contains(key.key) {
 				continue
 			}
@@ -88,9 +88,16 @@ func FetchWatched(source RowSource, cached CachedVersions, watched keys.RangeSet
 	return writeCount, rowBytes, nil
 }
 
-func (w *Write) iterateWrittenKeys(yield func(hashedKey) bool) {
+// iterateKeys may repeat a key.
+func (w *Write) iterateKeys(yield func(hashedKey) bool) {
 	for index := range w.mutations {
 		if !yield(w.mutations[index].hashedKey) {
+			return
+		}
+	}
+	for index := range w.conditions {
+		key := w.conditions[index].hashedKey
+		if isMutated := index < len(w.mutations) && w.mutations[index].equals(key); !isMutated && !yield(key) {
 			return
 		}
 	}
@@ -112,16 +119,26 @@ func (w *Write) iterateWrittenKeys(yield func(hashedKey) bool) {
 
 // hasOperandWithoutTTL spares the usual conditional write a second lookup.
 func (w *Write) hasOperandWithoutTTL(key hashedKey) bool {
-	return len(w.conditions) > 0 && w.conditions[0].equals(key) && w.operands[0].expiry == 0
+	for index := range min(len(w.conditions), len(w.operands)) {
+		if w.conditions[index].equals(key) {
+			return w.operands[index].expiry == 0
+		}
+	}
+	return false
 }
 
-// logReplacedExpiries reports whether it has logged every expiry that write would hide.
+// isExpiryLocked reports whether the record must stay stored even if it has expired.
+func (e *Evaluator) isExpiryLocked(userKey []byte) bool {
+	return e.txns.BlocksRead(userKey, e.entry.LogTime)
+}
+
+// logReplacedExpiries reports whether it has logged every expiry that write would hide or depend on.
 func (e *Evaluator) logReplacedExpiries(write *Write) bool {
 	maxEntryBytes := e.entry.byteCount + maxExpiryBytes
 	for index := range write.watched {
 		fetched := &write.watched[index]
 		switch current := e.records.get(fetched.hashedKey, &fetched.record); {
-		case !current.isExpired(e.entry.LogTime) || e.isLocked(fetched.key):
+		case !current.isExpired(e.entry.LogTime) || e.isExpiryLocked(fetched.key):
 		case fetched.isOverLimit && current.version == fetched.version || e.entry.byteCount >= maxEntryBytes:
 			return false
 		default:
@@ -171,9 +188,9 @@ func (e *Evaluator) LogExpiries(due DueRecords) {
 		fetched := &due.records[index]
 		switch current := e.records.get(fetched.hashedKey, &fetched.record); {
 		case !current.isExpired(due.dueTime): // A later write has replaced the record.
-		case !current.isExpired(e.entry.LogTime) || e.isLocked(fetched.key) || e.entry.byteCount >= maxEntryBytes,
+		case !current.isExpired(e.entry.LogTime) || e.isExpiryLocked(fetched.key) || e.entry.byteCount >= maxEntryBytes,
 			e.hasIntentBefore(fetched.key, current.expiry):
-			e.onExpiringRecord(fetched.key, due.dueTime+1)
+			e.onExpiringRecord(fetched.key, current.expiry, due.dueTime+1)
 		default:
 			e.logExpiry(fetched.hashedKey, current)
 		}

@@ -43,7 +43,7 @@ type Write struct {
 	droppedBytes map[int]int
 	// idempotency is the row of an idempotency key, the receipt of a load session, or nil.
 	idempotency *idempotencyRow
-	// watched has the records in watched ranges that the write may replace.
+	// watched has the records in watched ranges that the write may replace or test.
 	watched []watchedRecord
 	// storedConflict is nil unless prepareConflict has set it.
 	storedConflict *pb.Record

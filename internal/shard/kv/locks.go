@@ -54,7 +54,7 @@ func (e *Evaluator) refuseLockedLoad(load *pb.LoadRequest, response *pb.Response
 	return len(blockers) > 0
 }
 
-// isLocked reports whether the record must stay stored even if it has expired.
+// isLocked reports whether the record must not be written.
 func (e *Evaluator) isLocked(userKey []byte) bool { return e.txns.IsLocked(userKey) }
 
 // lockedError ends a read that has met a lock.

@@ -43,6 +43,8 @@ type expiryLogger struct {
 	// fetchedAt was the applied index when the last fetch of due keys started, and fetchedKeys are those keys.
 	fetchedAt   ids.Index
 	fetchedKeys [][]byte
+	// None of fetchedKeys expires before minFetchedExpiry, and none that scans will add before minScannedExpiry.
+	minFetchedExpiry, minScannedExpiry ids.Timestamp
 }
 
 // expiryScan looks for the records in a range that have a TTL. The index already has those that expire in (now, floor].
@@ -52,10 +54,25 @@ type expiryScan struct {
 }
 
 // addWrittenRecord is kv.Base.OnExpiringRecord.
-func (x *expiryLogger) addWrittenRecord(key []byte, expiry ids.Timestamp) {
+func (x *expiryLogger) addWrittenRecord(key []byte, expiry, checkTime ids.Timestamp) {
 	if x.leader.lease.getWatchedRanges().Contains(key) {
-		x.index.Add(key, expiry)
+		x.index.Add(key, expiry, checkTime)
 	}
+}
+
+// findExpiryMark returns a time before which the entries so far have every watched expiry, or zero.
+func (x *expiryLogger) findExpiryMark() ids.Timestamp {
+	if watched := x.leader.lease.getWatchedRanges(); len(watched) == 0 || !x.hasBegunScans(keys.Range{}, watched) {
+		return 0
+	}
+	mark := x.index.FindMinExpiry()
+	if len(x.scans) > 0 {
+		mark = min(mark, x.minScannedExpiry)
+	}
+	if len(x.fetchedKeys) > 0 {
+		mark = min(mark, x.minFetchedExpiry)
+	}
+	return mark
 }
 
 // advance follows the applied lease, and keeps the timer running while there is work.
@@ -68,22 +85,25 @@ func (x *expiryLogger) advance() {
 		ranges := changefeed.ListRanges(applied.WatchLease, applied.Shard.Range())
 		for _, leased := range ranges {
 			if applied.LatestExpiry != 0 {
-				x.addScans(x.indexed.ListGaps(leased), 0, 0)
+				x.addScans(x.indexed.ListGaps(leased), 0, 0, 0)
 			}
 		}
 		x.lease, x.indexed = applied.WatchLease, ranges
+	}
+	if !x.leader.writes.HasFetchThrough(x.fetchedAt) {
+		x.fetchedKeys = nil
 	}
 	if len(x.scans) > 0 || !x.index.IsEmpty() {
 		x.scheduleStep(changefeed.BucketDuration)
 	}
 }
 
-func (x *expiryLogger) addScans(ranges keys.RangeSet, now, floor ids.Timestamp) {
+func (x *expiryLogger) addScans(ranges keys.RangeSet, now, floor, minExpiry ids.Timestamp) {
 	for _, r := range ranges {
 		if len(x.scans) == 0 {
 			x.scanStart = x.leader.shared.Runtime.Elapsed()
 		}
-		x.scans = append(x.scans, expiryScan{r, now, floor})
+		x.scans, x.minScannedExpiry = append(x.scans, expiryScan{r, now, floor}), minExpiry
 	}
 }
 
@@ -105,8 +125,8 @@ func (x *expiryLogger) runStep() {
 	defer x.chargeIndex()
 	now := l.shared.Peers.GetReadTime(r.applied.Shard)
 	if len(x.scans) == 0 {
-		if floor, isNeeded := x.index.BeginRescan(now.Add(minRescanLead + 2*x.scanDuration)); isNeeded {
-			x.addScans(x.indexed, now, floor)
+		if floor, minExpiry, isNeeded := x.index.BeginRescan(now.Add(minRescanLead + 2*x.scanDuration)); isNeeded {
+			x.addScans(x.indexed, now, floor, minExpiry)
 			// The scan must see the records that the index refused, and whose entries have not been applied.
 			x.isScanning = true
 			r.runAfterApplied(l.group.lastIndex, func() { x.isScanning = false })
@@ -130,16 +150,17 @@ func (x *expiryLogger) chargeIndex() {
 }
 
 func (x *expiryLogger) fetchDueKeys(now ids.Timestamp) {
+	minExpiry := x.index.FindMinExpiry()
 	l, f, dueKeys := x.leader, &fetch{}, x.index.TakeDue(now, maxDueKeys)
 	l.replica.wake()
-	x.fetchedAt, x.fetchedKeys = l.replica.applied.Entry.Index, dueKeys
+	x.fetchedAt, x.fetchedKeys, x.minFetchedExpiry = l.replica.applied.Entry.Index, dueKeys, minExpiry
 	l.writes.startFetch(f, 0, func(source kv.FetchSource, _ ids.Timestamp) (err error) {
 		f.Due, f.RowBytes, err = kv.FetchDue(source, kv.CachedVersions{Namespace: l.writes.versions}, dueKeys, now)
 		f.Expiry = math.MaxInt64 - 1 // Only the end of the leader discards it.
 		return err
 	}, func() {
 		for _, key := range dueKeys[f.Due.Len():] {
-			x.index.Add(key, 0)
+			x.index.Add(key, minExpiry, minExpiry)
 		}
 	})
 }
@@ -163,7 +184,7 @@ func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (b
 		if byIndex[index] = expiries; x.hasIndexed(deleted, watched) {
 			expiries.Keys, expiries.CompleteThrough = x.index.ListKeys(deleted, now.Add(rangeExpiryLead), maxDueKeys)
 		}
-		if x.leader.writes.HasFetchThrough(x.fetchedAt) {
+		if len(x.fetchedKeys) > 0 {
 			fetching := slices.DeleteFunc(slices.Clone(x.fetchedKeys), func(key []byte) bool { return !deleted.Contains(key) })
 			expiries.Keys = append(fetching, expiries.Keys...)
 		}
@@ -173,8 +194,11 @@ func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (b
 
 // hasIndexed reports whether the index has seen the records of the watched parts of r.
 func (x *expiryLogger) hasIndexed(r keys.Range, watched keys.RangeSet) bool {
-	return !slices.ContainsFunc(x.scans, func(scan expiryScan) bool { return scan.Overlaps(r) }) &&
-		!slices.ContainsFunc(watched, func(part keys.Range) bool { return len(x.indexed.ListGaps(part.Intersect(r))) > 0 })
+	return !slices.ContainsFunc(x.scans, func(scan expiryScan) bool { return scan.Overlaps(r) }) && x.hasBegunScans(r, watched)
+}
+
+func (x *expiryLogger) hasBegunScans(r keys.Range, watched keys.RangeSet) bool {
+	return !slices.ContainsFunc(watched, func(part keys.Range) bool { return len(x.indexed.ListGaps(part.Intersect(r))) > 0 })
 }
 
 func (x *expiryLogger) startScanStep() {
@@ -208,7 +232,7 @@ func (x *expiryLogger) finishScanStep(found []*pb.Record, rest *keys.Range, err 
 		return
 	}
 	for _, record := range found {
-		x.index.Add(record.Key, ids.Timestamp(record.ExpiresAtMicros))
+		x.index.Add(record.Key, ids.Timestamp(record.ExpiresAtMicros), ids.Timestamp(record.ExpiresAtMicros))
 	}
 	if rest != nil {
 		x.scans[0].Range = *rest

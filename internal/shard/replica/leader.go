@@ -161,7 +161,9 @@ func (l *leader) canPropose() bool {
 // beginEntry starts the next entry. ok is false while the time is unknown.
 func (l *leader) beginEntry() (ok bool) {
 	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
-	l.writes.BeginEntry(l.group.lastIndex+1, l.lease.getClusterVersion(), kv.TimeBounds{Earliest: earliest, Latest: latest, Hybrid: l.drawHybridTime()})
+	l.writes.BeginEntry(l.group.lastIndex+1, l.lease.getClusterVersion(), kv.TimeBounds{
+		Earliest: earliest, Latest: latest, Hybrid: l.drawHybridTime(), ExpiryMark: l.expiries.findExpiryMark(),
+	})
 	return ok
 }
 

@@ -135,7 +135,7 @@ func (w *watchQueries) serveChanges(q *watchQuery) bool {
 		return false
 	}
 	if source.IsRunning {
-		source.CompleteBefore = changefeed.GetCompleteBefore(&r.applied.Applied)
+		source.CompleteBefore = changefeed.GetCompleteBefore(&r.applied.Applied, r.shared.Host.GetClusterVersion())
 		w.marks.AddMark(source.Through, source.CompleteBefore)
 	}
 	source.Marks = w.marks
@@ -177,7 +177,7 @@ func (w *watchQueries) serveStart(q *watchQuery) bool {
 	a.queue.Post(func() {
 		_, isLeased := findLeasedRange(&a.Applied, q.WatchQuery)
 		reply := changefeed.NewReply(a.Shard, q.WatchQuery, a.Entry.Index)
-		reply.CompleteBeforeMicros = int64(changefeed.GetCompleteBefore(&a.Applied))
+		reply.CompleteBeforeMicros = int64(changefeed.GetCompleteBefore(&a.Applied, w.replica.shared.Host.GetClusterVersion()))
 		if reply.LogTimeMicros, reply.IsCurrent = int64(a.LogTime), true; !isLeased || a.IsFrozen() {
 			q.done(&peerpb.WatchReply{})
 		} else if q.Kind == peerpb.WatchQuery_KIND_START {

@@ -33,6 +33,8 @@ type Applied struct {
 	Txns *txntable.Table
 	// WatchLease is nil unless a watch of the shard may resume.
 	WatchLease *statepb.WatchLease
+	// ExpiryMark is the highest kv.Entry.ExpiryMark. It is not stored, and so is zero until an entry has one.
+	ExpiryMark ids.Timestamp
 	// Archive is nil, and HybridTime zero, unless the shard is archived. HybridTime is that of the last entry with one.
 	Archive    *pb.ArchivePosition
 	HybridTime ids.Timestamp
