@@ -360,7 +360,7 @@ func (x TxnResolution_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnResolution_Kind.Descriptor instead.
 func (TxnResolution_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Failure_Reason int32
@@ -433,7 +433,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type LoadMarkRequest_Action int32
@@ -495,7 +495,7 @@ func (x LoadMarkRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadMarkRequest_Action.Descriptor instead.
 func (LoadMarkRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type RestoreStep_Action int32
@@ -566,7 +566,7 @@ func (x RestoreStep_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreStep_Action.Descriptor instead.
 func (RestoreStep_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Replica_Role int32
@@ -623,7 +623,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Record struct {
@@ -1959,7 +1959,9 @@ type TxnParticipant struct {
 	// Any one of the locked keys.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The keys with a reserved increment, in order.
-	CounterKeys   [][]byte `protobuf:"bytes,2,rep,name=counter_keys,json=counterKeys,proto3" json:"counter_keys,omitempty"`
+	CounterKeys [][]byte `protobuf:"bytes,2,rep,name=counter_keys,json=counterKeys,proto3" json:"counter_keys,omitempty"`
+	// A lock has a TTL that counts from the commit. Cluster version 4.
+	HasTtl        bool `protobuf:"varint,3,opt,name=has_ttl,json=hasTtl,proto3" json:"has_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2008,6 +2010,68 @@ func (x *TxnParticipant) GetCounterKeys() [][]byte {
 	return nil
 }
 
+func (x *TxnParticipant) GetHasTtl() bool {
+	if x != nil {
+		return x.HasTtl
+	}
+	return false
+}
+
+// TxnCommitTime has the times of the entry that committed an attempt. Cluster version 4.
+type TxnCommitTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time from which the attempt's TTLs count. Zero unless a participant has_ttl.
+	TtlBaseMicros int64 `protobuf:"fixed64,1,opt,name=ttl_base_micros,json=ttlBaseMicros,proto3" json:"ttl_base_micros,omitempty"`
+	// The hybrid time of the commit. Zero unless the home is archived.
+	HybridTimeMicros int64 `protobuf:"fixed64,2,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TxnCommitTime) Reset() {
+	*x = TxnCommitTime{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnCommitTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnCommitTime) ProtoMessage() {}
+
+func (x *TxnCommitTime) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnCommitTime.ProtoReflect.Descriptor instead.
+func (*TxnCommitTime) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TxnCommitTime) GetTtlBaseMicros() int64 {
+	if x != nil {
+		return x.TtlBaseMicros
+	}
+	return 0
+}
+
+func (x *TxnCommitTime) GetHybridTimeMicros() int64 {
+	if x != nil {
+		return x.HybridTimeMicros
+	}
+	return 0
+}
+
 type LockHolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *TxnAttempt            `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -2018,7 +2082,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2094,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2107,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockHolder) GetAttempt() *TxnAttempt {
@@ -2067,14 +2131,15 @@ type TxnResolution struct {
 	Attempt     *TxnAttempt            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Participant *TxnParticipant        `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
 	// Zero for an aborted attempt.
-	CommitVersion uint64 `protobuf:"varint,4,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
+	CommitVersion uint64         `protobuf:"varint,4,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
+	CommitTime    *TxnCommitTime `protobuf:"bytes,5,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnResolution) Reset() {
 	*x = TxnResolution{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2151,7 @@ func (x *TxnResolution) String() string {
 func (*TxnResolution) ProtoMessage() {}
 
 func (x *TxnResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2164,7 @@ func (x *TxnResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResolution.ProtoReflect.Descriptor instead.
 func (*TxnResolution) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TxnResolution) GetKind() TxnResolution_Kind {
@@ -2130,6 +2195,13 @@ func (x *TxnResolution) GetCommitVersion() uint64 {
 	return 0
 }
 
+func (x *TxnResolution) GetCommitTime() *TxnCommitTime {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
 // CommitOrder names the intents of a watched partition that may have committed before a write was sent.
 type CommitOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2144,7 +2216,7 @@ type CommitOrder struct {
 
 func (x *CommitOrder) Reset() {
 	*x = CommitOrder{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2228,7 @@ func (x *CommitOrder) String() string {
 func (*CommitOrder) ProtoMessage() {}
 
 func (x *CommitOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2241,7 @@ func (x *CommitOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
 func (*CommitOrder) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitOrder) GetThroughVersion() uint64 {
@@ -2220,7 +2292,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2304,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2317,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2332,7 +2404,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2416,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2429,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -2436,7 +2508,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2520,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2533,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoadRequest) GetRecords() []*Record {
@@ -2542,7 +2614,7 @@ type LoadMarkRequest struct {
 
 func (x *LoadMarkRequest) Reset() {
 	*x = LoadMarkRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2626,7 @@ func (x *LoadMarkRequest) String() string {
 func (*LoadMarkRequest) ProtoMessage() {}
 
 func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2639,7 @@ func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMarkRequest.ProtoReflect.Descriptor instead.
 func (*LoadMarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoadMarkRequest) GetAction() LoadMarkRequest_Action {
@@ -2633,7 +2705,7 @@ type LoadMark struct {
 
 func (x *LoadMark) Reset() {
 	*x = LoadMark{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2717,7 @@ func (x *LoadMark) String() string {
 func (*LoadMark) ProtoMessage() {}
 
 func (x *LoadMark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2730,7 @@ func (x *LoadMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMark.ProtoReflect.Descriptor instead.
 func (*LoadMark) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadMark) GetGeneration() uint64 {
@@ -2729,7 +2801,7 @@ type LoadSession struct {
 
 func (x *LoadSession) Reset() {
 	*x = LoadSession{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2813,7 @@ func (x *LoadSession) String() string {
 func (*LoadSession) ProtoMessage() {}
 
 func (x *LoadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2826,7 @@ func (x *LoadSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
 func (*LoadSession) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadSession) GetId() []byte {
@@ -2811,7 +2883,7 @@ type LoadSessionStatus struct {
 
 func (x *LoadSessionStatus) Reset() {
 	*x = LoadSessionStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2895,7 @@ func (x *LoadSessionStatus) String() string {
 func (*LoadSessionStatus) ProtoMessage() {}
 
 func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2908,7 @@ func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
 func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadSessionStatus) GetShardStart() []byte {
@@ -2876,7 +2948,7 @@ type LoadReceipt struct {
 
 func (x *LoadReceipt) Reset() {
 	*x = LoadReceipt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2960,7 @@ func (x *LoadReceipt) String() string {
 func (*LoadReceipt) ProtoMessage() {}
 
 func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2973,7 @@ func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
 func (*LoadReceipt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoadReceipt) GetVersion() uint64 {
@@ -2946,7 +3018,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3030,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3043,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -3019,7 +3091,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3103,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3116,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreStep) GetAction() RestoreStep_Action {
@@ -3098,7 +3170,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3182,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3195,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreFence) GetStart() []byte {
@@ -3197,7 +3269,7 @@ type TxnLink struct {
 
 func (x *TxnLink) Reset() {
 	*x = TxnLink{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3281,7 @@ func (x *TxnLink) String() string {
 func (*TxnLink) ProtoMessage() {}
 
 func (x *TxnLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3294,7 @@ func (x *TxnLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLink.ProtoReflect.Descriptor instead.
 func (*TxnLink) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TxnLink) GetStart() []byte {
@@ -3263,7 +3335,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3347,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3360,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestoreStatus) GetFences() []*RestoreFence {
@@ -3343,7 +3415,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3427,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3440,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Request) GetId() uint64 {
@@ -3522,6 +3594,8 @@ type Response struct {
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
 	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
+	// Only between nodes: that of the attempt's decision, whose commit_version is in version.
+	CommitTime *TxnCommitTime `protobuf:"bytes,210,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The shard is busy with reads of this kind, so the next ones should go to any of its voters.
 	SpreadReads   bool `protobuf:"varint,70,opt,name=spread_reads,json=spreadReads,proto3" json:"spread_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3530,7 +3604,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3616,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3629,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3733,6 +3807,13 @@ func (x *Response) GetValueSequences() []uint64 {
 	return nil
 }
 
+func (x *Response) GetCommitTime() *TxnCommitTime {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
 func (x *Response) GetSpreadReads() bool {
 	if x != nil {
 		return x.SpreadReads
@@ -3753,7 +3834,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3846,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3859,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -3807,7 +3888,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3900,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3913,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -3874,7 +3955,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3967,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3980,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -3952,7 +4033,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4045,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4058,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -4046,7 +4127,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4139,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4152,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -4133,7 +4214,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4226,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4239,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -4217,7 +4298,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4310,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4323,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -4285,7 +4366,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4378,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4391,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -4346,7 +4427,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4439,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4452,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4536,19 +4617,25 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fKIND_PREPARE\x10\x01\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_CHECK\x10\x03\"E\n" +
+	"KIND_CHECK\x10\x03\"^\n" +
 	"\x0eTxnParticipant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\fcounter_keys\x18\x02 \x03(\fR\vcounterKeys\"|\n" +
+	"\fcounter_keys\x18\x02 \x03(\fR\vcounterKeys\x12\x17\n" +
+	"\ahas_ttl\x18\x03 \x01(\bR\x06hasTtl\"e\n" +
+	"\rTxnCommitTime\x12&\n" +
+	"\x0fttl_base_micros\x18\x01 \x01(\x10R\rttlBaseMicros\x12,\n" +
+	"\x12hybrid_time_micros\x18\x02 \x01(\x10R\x10hybridTimeMicros\"|\n" +
 	"\n" +
 	"LockHolder\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
-	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xbd\x02\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xf9\x02\n" +
 	"\rTxnResolution\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.splitkv.v1.TxnResolution.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
 	"\vparticipant\x18\x03 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12%\n" +
-	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"a\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\x12:\n" +
+	"\vcommit_time\x18\x05 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
+	"commitTime\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
@@ -4702,7 +4789,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xd3\b\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\x90\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4731,7 +4818,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
 	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x12(\n" +
-	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12!\n" +
+	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12;\n" +
+	"\vcommit_time\x18\xd2\x01 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
+	"commitTime\x12!\n" +
 	"\fspread_reads\x18F \x01(\bR\vspreadReads\"H\n" +
 	"\vRelayAdvice\x12)\n" +
 	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\x12\x0e\n" +
@@ -4827,7 +4916,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnState)(0),               // 0: splitkv.v1.TxnState
 	(Outcome)(0),                // 1: splitkv.v1.Outcome
@@ -4857,33 +4946,34 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*TxnAttempt)(nil),          // 25: splitkv.v1.TxnAttempt
 	(*TxnPhase)(nil),            // 26: splitkv.v1.TxnPhase
 	(*TxnParticipant)(nil),      // 27: splitkv.v1.TxnParticipant
-	(*LockHolder)(nil),          // 28: splitkv.v1.LockHolder
-	(*TxnResolution)(nil),       // 29: splitkv.v1.TxnResolution
-	(*CommitOrder)(nil),         // 30: splitkv.v1.CommitOrder
-	(*Failure)(nil),             // 31: splitkv.v1.Failure
-	(*WriteResponse)(nil),       // 32: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),         // 33: splitkv.v1.LoadRequest
-	(*LoadMarkRequest)(nil),     // 34: splitkv.v1.LoadMarkRequest
-	(*LoadMark)(nil),            // 35: splitkv.v1.LoadMark
-	(*LoadSession)(nil),         // 36: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil),   // 37: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),         // 38: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil),   // 39: splitkv.v1.IdempotencyResult
-	(*RestoreStep)(nil),         // 40: splitkv.v1.RestoreStep
-	(*RestoreFence)(nil),        // 41: splitkv.v1.RestoreFence
-	(*TxnLink)(nil),             // 42: splitkv.v1.TxnLink
-	(*RestoreStatus)(nil),       // 43: splitkv.v1.RestoreStatus
-	(*Request)(nil),             // 44: splitkv.v1.Request
-	(*Response)(nil),            // 45: splitkv.v1.Response
-	(*RelayAdvice)(nil),         // 46: splitkv.v1.RelayAdvice
-	(*Relay)(nil),               // 47: splitkv.v1.Relay
-	(*RequestBatch)(nil),        // 48: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),       // 49: splitkv.v1.ResponseBatch
-	(*Replica)(nil),             // 50: splitkv.v1.Replica
-	(*Shard)(nil),               // 51: splitkv.v1.Shard
-	(*Route)(nil),               // 52: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),    // 53: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),   // 54: splitkv.v1.GetRoutesResponse
+	(*TxnCommitTime)(nil),       // 28: splitkv.v1.TxnCommitTime
+	(*LockHolder)(nil),          // 29: splitkv.v1.LockHolder
+	(*TxnResolution)(nil),       // 30: splitkv.v1.TxnResolution
+	(*CommitOrder)(nil),         // 31: splitkv.v1.CommitOrder
+	(*Failure)(nil),             // 32: splitkv.v1.Failure
+	(*WriteResponse)(nil),       // 33: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),         // 34: splitkv.v1.LoadRequest
+	(*LoadMarkRequest)(nil),     // 35: splitkv.v1.LoadMarkRequest
+	(*LoadMark)(nil),            // 36: splitkv.v1.LoadMark
+	(*LoadSession)(nil),         // 37: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil),   // 38: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),         // 39: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil),   // 40: splitkv.v1.IdempotencyResult
+	(*RestoreStep)(nil),         // 41: splitkv.v1.RestoreStep
+	(*RestoreFence)(nil),        // 42: splitkv.v1.RestoreFence
+	(*TxnLink)(nil),             // 43: splitkv.v1.TxnLink
+	(*RestoreStatus)(nil),       // 44: splitkv.v1.RestoreStatus
+	(*Request)(nil),             // 45: splitkv.v1.Request
+	(*Response)(nil),            // 46: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 47: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 48: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 49: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 50: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 51: splitkv.v1.Replica
+	(*Shard)(nil),               // 52: splitkv.v1.Shard
+	(*Route)(nil),               // 53: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 54: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 55: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	10, // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -4904,87 +4994,89 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 15: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
 	25, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	45, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	46, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
 	25, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
 	5,  // 21: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
 	25, // 22: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 23: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
-	6,  // 24: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
-	28, // 25: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
-	30, // 26: splitkv.v1.Failure.order:type_name -> splitkv.v1.CommitOrder
-	1,  // 27: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	10, // 28: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	31, // 29: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	10, // 30: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
-	10, // 31: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	19, // 32: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	10, // 33: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	39, // 34: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	36, // 35: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	34, // 36: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
-	7,  // 37: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
-	38, // 38: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	8,  // 39: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
-	41, // 40: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
-	10, // 41: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
-	19, // 42: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
-	42, // 43: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
-	41, // 44: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
-	42, // 45: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
-	24, // 46: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	13, // 47: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	15, // 48: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	33, // 49: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	22, // 50: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
-	40, // 51: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
-	29, // 52: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	53, // 53: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	30, // 54: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
-	1,  // 55: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	10, // 56: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	31, // 57: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	10, // 58: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	37, // 59: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	35, // 60: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	22, // 61: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
-	43, // 62: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
-	52, // 63: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	46, // 64: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 65: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	27, // 66: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	47, // 67: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	44, // 68: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	45, // 69: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	9,  // 70: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	50, // 71: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	51, // 72: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	52, // 73: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	11, // 74: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	13, // 75: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	15, // 76: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	20, // 77: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	21, // 78: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	22, // 79: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
-	23, // 80: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	24, // 81: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	53, // 82: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	48, // 83: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	12, // 84: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	14, // 85: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	16, // 86: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	32, // 87: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	32, // 88: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	32, // 89: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
-	32, // 90: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	32, // 91: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	54, // 92: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	49, // 93: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	84, // [84:94] is the sub-list for method output_type
-	74, // [74:84] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	28, // 24: splitkv.v1.TxnResolution.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	6,  // 25: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
+	29, // 26: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
+	31, // 27: splitkv.v1.Failure.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 28: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
+	10, // 29: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	32, // 30: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	10, // 31: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	10, // 32: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	19, // 33: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	10, // 34: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	40, // 35: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	37, // 36: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	35, // 37: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
+	7,  // 38: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
+	39, // 39: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	8,  // 40: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
+	42, // 41: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
+	10, // 42: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
+	19, // 43: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
+	43, // 44: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
+	42, // 45: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
+	43, // 46: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
+	24, // 47: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	13, // 48: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	15, // 49: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	34, // 50: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	22, // 51: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	41, // 52: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
+	30, // 53: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	54, // 54: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	31, // 55: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 56: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	10, // 57: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	32, // 58: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	10, // 59: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	38, // 60: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	36, // 61: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	22, // 62: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	44, // 63: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
+	53, // 64: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	47, // 65: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 66: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	27, // 67: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	28, // 68: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	48, // 69: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	45, // 70: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	46, // 71: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	9,  // 72: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	51, // 73: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	52, // 74: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	53, // 75: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	11, // 76: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	13, // 77: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	15, // 78: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	20, // 79: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	21, // 80: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	22, // 81: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	23, // 82: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	24, // 83: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	54, // 84: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	49, // 85: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	12, // 86: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	14, // 87: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	16, // 88: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	33, // 89: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	33, // 90: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	33, // 91: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	33, // 92: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	33, // 93: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	55, // 94: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	50, // 95: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	86, // [86:96] is the sub-list for method output_type
+	76, // [76:86] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -5000,7 +5092,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,7 +25,9 @@ func (r *TxnRequest) estimateBytes() (byteCount int) {
 }
 
 func (r *TxnRequest) summarizeWork() WorkSummary {
-	work := WorkSummary{SetsTTL: len(r.IdempotencyKey) > 0, ReadsRecord: len(r.Conditions) > 0, OnlyDeletes: len(r.Mutations) > 0}
+	work := WorkSummary{
+		SetsTTL: len(r.IdempotencyKey) > 0 || r.Phase.HasParticipantTTL(), ReadsRecord: len(r.Conditions) > 0, OnlyDeletes: len(r.Mutations) > 0,
+	}
 	for _, mutation := range r.Mutations {
 		work.AddMutation(mutation.Kind, len(mutation.Value), mutation.TtlMs)
 	}

@@ -85,6 +85,36 @@ func (a *TxnAttempt) ComparePriority(other *TxnAttempt) int {
 	return cmp.Or(cmp.Compare(a.PriorityMicros, other.PriorityMicros), a.ID().Compare(other.ID()))
 }
 
+// TxnCommit is all that a participant needs of an attempt's decision. It is zero unless the attempt has committed.
+type TxnCommit struct {
+	Version uint64
+	// Time may be nil.
+	Time *TxnCommitTime
+}
+
+// GetCommit takes the applied response of a commit, or of a resolution that went to the home. The result does not alias it.
+func (r *Response) GetCommit() TxnCommit { return TxnCommit{r.Version, r.CommitTime.CloneVT()} }
+
+// SetCommit is the inverse of GetCommit.
+func (r *Response) SetCommit(commit TxnCommit) { r.Version, r.CommitTime = commit.Version, commit.Time }
+
+// NewRelease returns the resolution that removes the locks of participant, and writes its records unless commit is zero.
+func NewRelease(attempt *TxnAttempt, participant *TxnParticipant, commit TxnCommit) *TxnResolution {
+	return &TxnResolution{
+		Kind: TxnResolution_KIND_RELEASE, Attempt: attempt, Participant: participant, CommitVersion: commit.Version, CommitTime: commit.Time,
+	}
+}
+
+// GetCommit returns the commit of a release. r may be nil.
+func (r *TxnResolution) GetCommit() TxnCommit {
+	return TxnCommit{r.GetCommitVersion(), r.GetCommitTime()}
+}
+
+// HasParticipantTTL reports whether the phase, which may be nil, is a commit that starts a TTL in another partition.
+func (p *TxnPhase) HasParticipantTTL() bool {
+	return slices.ContainsFunc(p.GetParticipants(), (*TxnParticipant).GetHasTtl)
+}
+
 // IsLocked reports whether the request met a lock. f may be nil.
 func (f *Failure) IsLocked() bool { return len(f.GetLockHolders()) > 0 }
 

@@ -79,5 +79,8 @@ const FeatureSharedReadValues = Feature(ClusterVersion4)
 // FeatureScopedProbes allows a load's fenced_prefixes.
 const FeatureScopedProbes = Feature(ClusterVersion4)
 
+// FeatureCommitTimes allows a decision to hold the times of its commit, and a lock to hold a TTL that counts from them.
+const FeatureCommitTimes = Feature(ClusterVersion4)
+
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }

@@ -20,7 +20,7 @@ import (
 func (b *replyBuilder) addCommits(table *txntable.Table) {
 	for decision := range table.Decisions {
 		if decision.CommitVersion != 0 && b.remainingCount > 0 {
-			commit := &peerpb.TxnCommit{IdHigh: decision.Attempt.IdHigh, IdLow: decision.Attempt.IdLow, Version: decision.CommitVersion}
+			commit := &peerpb.TxnCommit{IdHigh: decision.Attempt.IdHigh, IdLow: decision.Attempt.IdLow, Version: decision.CommitVersion, Time: decision.CommitTime}
 			b.message.Commits = append(b.message.Commits, commit)
 		}
 	}
@@ -32,17 +32,17 @@ func encodeCommits(commits []*peerpb.TxnCommit) []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-func decodeCommitVersions(data []byte) (map[pb.TxnAttemptID]uint64, error) {
+func decodeCommits(data []byte) (map[pb.TxnAttemptID]pb.TxnCommit, error) {
 	var decoded peerpb.CaptureMessage
 	end := len(data) - crc32.Size
 	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) || decoded.UnmarshalVT(data[:end]) != nil {
 		return nil, fmt.Errorf("decode the capture's committed transactions: %w", health.ErrCorruption)
 	}
-	versions := map[pb.TxnAttemptID]uint64{}
+	commits := map[pb.TxnAttemptID]pb.TxnCommit{}
 	for _, commit := range decoded.Commits {
-		versions[pb.TxnAttemptID{High: commit.IdHigh, Low: commit.IdLow}] = commit.Version
+		commits[pb.TxnAttemptID{High: commit.IdHigh, Low: commit.IdLow}] = pb.TxnCommit{Version: commit.Version, Time: commit.Time}
 	}
-	return versions, nil
+	return commits, nil
 }
 
 func (a *Archive) commitIntents(id uint64, reader *kv.ShardReader) error {
@@ -53,9 +53,9 @@ func (a *Archive) commitIntents(id uint64, reader *kv.ShardReader) error {
 	if err != nil {
 		return err
 	}
-	versions, err := decodeCommitVersions(data)
+	commits, err := decodeCommits(data)
 	if err != nil {
 		return err
 	}
-	return reader.CommitIntents(versions)
+	return reader.CommitIntents(commits)
 }

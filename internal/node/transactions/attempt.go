@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // While a prepare waits for a lock, the home's part is checked at once, and then at intervals that double from
@@ -191,7 +190,7 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 	}
 	switch {
 	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED && isApplied(response):
-		a.commitParts(participants, response.Version)
+		a.commitParts(participants, response.GetCommit())
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
 		a.restartTransaction(response)
 		return
@@ -199,7 +198,7 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 		// The commit may yet apply, so even shared locks must stay until it has been decided.
 		a.sender.decideAttempt(a.descriptor, func(decided *pb.Response) {
 			if isApplied(decided) && decided.Version != 0 {
-				a.commitParts(participants, decided.Version)
+				a.commitParts(participants, decided.GetCommit())
 			} else if isApplied(decided) {
 				a.abortParts()
 			}
@@ -219,8 +218,8 @@ func (a *attempt) restartTransaction(aborted *pb.Response) {
 	startAttempt(a.sender, a.transaction)
 }
 
-func (a *attempt) commitParts(participants []*pb.TxnParticipant, version uint64) {
-	a.sender.finishDecision(&statepb.TxnDecision{Attempt: a.descriptor, CommitVersion: version, Participants: participants}, ignoreResponse)
+func (a *attempt) commitParts(participants []*pb.TxnParticipant, commit pb.TxnCommit) {
+	a.sender.finishDecision(a.descriptor, participants, commit, ignoreResponse)
 	for index := homeIndex + 1; index < len(a.parts); index++ {
 		if !a.parts[index].hasWrite {
 			a.abortPart(index)
@@ -249,7 +248,7 @@ func (a *attempt) abortPart(index int) {
 			a.setAnswer(a.answer)
 		}
 	}
-	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, nil).GetFirstKey()}, 0, done)
+	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, nil).GetFirstKey()}, pb.TxnCommit{}, done)
 }
 
 // setAnswer does nothing if response is nil.

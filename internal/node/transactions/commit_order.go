@@ -148,9 +148,8 @@ func (r *orderRound) receiveDecision(query *decisionQuery, response *pb.Response
 	if intent := query.intent; response.Version == 0 {
 		r.undecidedIDs, r.queue.undecidedThrough[intent.Attempt.ID()] = append(r.undecidedIDs, intent.Attempt.IdLow), r.lastVersion
 	} else {
-		r.steps = append(r.steps, orderedStep{throughVersion: txntable.GetPrecedingVersion(intent), release: &pb.TxnResolution{
-			Kind: pb.TxnResolution_KIND_RELEASE, Attempt: intent.Attempt, Participant: txntable.DescribeHolder(intent).Participant, CommitVersion: response.Version,
-		}})
+		release := pb.NewRelease(intent.Attempt, txntable.DescribeHolder(intent).Participant, response.GetCommit())
+		r.steps = append(r.steps, orderedStep{throughVersion: txntable.GetPrecedingVersion(intent), release: release})
 	}
 	r.finishQuery(query)
 }

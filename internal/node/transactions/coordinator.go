@@ -83,7 +83,7 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 	t.byteCount = request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
 	t.respond = func(response *pb.Response) {
 		t.setCharge(0)
-		response.Id, response.TxnState, response.ConflictIndex = request.Id, 0, 0
+		response.Id, response.TxnState, response.ConflictIndex, response.CommitTime = request.Id, 0, 0, nil
 		if !t.hasWrite() {
 			response.Version = 0
 		}

@@ -1,9 +1,6 @@
 package transactions
 
-import (
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
-)
+import pb "github.com/finchline/splitkv/api/splitkv/v1"
 
 // maxResolutionAttempts covers a change of leader. After a longer outage, a LockWaiter or a Sweeper starts again.
 const maxResolutionAttempts = 3
@@ -32,16 +29,14 @@ func (s *sender) repeatResolution(resolution *pb.TxnResolution, remainingCount i
 	}})
 }
 
-// decideAttempt aborts attempt unless it has committed. An applied response has the version of the commit, or zero.
+// decideAttempt aborts attempt unless it has committed. An applied response has the pb.TxnCommit, or zero.
 // That is also zero for a forgotten commit, which has no intent left to abort.
 func (s *sender) decideAttempt(attempt *pb.TxnAttempt, done func(*pb.Response)) {
 	s.sendResolution(&pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}, done)
 }
 
-func (s *sender) releaseLocks(attempt *pb.TxnAttempt, participant *pb.TxnParticipant, commitVersion uint64, done func(*pb.Response)) {
-	s.sendResolution(&pb.TxnResolution{
-		Kind: pb.TxnResolution_KIND_RELEASE, Attempt: attempt, Participant: participant, CommitVersion: commitVersion,
-	}, done)
+func (s *sender) releaseLocks(attempt *pb.TxnAttempt, participant *pb.TxnParticipant, commit pb.TxnCommit, done func(*pb.Response)) {
+	s.sendResolution(pb.NewRelease(attempt, participant, commit), done)
 }
 
 // resolveHolder releases one intent without its coordinator.
@@ -49,17 +44,17 @@ func (s *sender) resolveHolder(holder *pb.LockHolder, done func(*pb.Response)) {
 	s.counters.ForcedResolutions.Add(1)
 	s.decideAttempt(holder.Attempt, func(decided *pb.Response) {
 		if isApplied(decided) {
-			s.releaseLocks(holder.Attempt, holder.Participant, decided.Version, done)
+			s.releaseLocks(holder.Attempt, holder.Participant, decided.GetCommit(), done)
 		} else {
 			done(decided)
 		}
 	})
 }
 
-// finishDecision releases the participants of decision, and then forgets it.
+// finishDecision releases participants, and then forgets the decision of attempt.
 // After a failed release the decision stays, because without it the intent would count as aborted.
-func (s *sender) finishDecision(decision *statepb.TxnDecision, done func(*pb.Response)) {
-	pendingCount := len(decision.Participants) + 1
+func (s *sender) finishDecision(attempt *pb.TxnAttempt, participants []*pb.TxnParticipant, commit pb.TxnCommit, done func(*pb.Response)) {
+	pendingCount := len(participants) + 1
 	var failed *pb.Response
 	countRelease := func(response *pb.Response) {
 		if response != nil && !isApplied(response) {
@@ -70,11 +65,11 @@ func (s *sender) finishDecision(decision *statepb.TxnDecision, done func(*pb.Res
 		case failed != nil:
 			done(failed)
 		default:
-			s.sendResolution(&pb.TxnResolution{Kind: pb.TxnResolution_KIND_FORGET, Attempt: decision.Attempt}, done)
+			s.sendResolution(&pb.TxnResolution{Kind: pb.TxnResolution_KIND_FORGET, Attempt: attempt}, done)
 		}
 	}
-	for _, participant := range decision.Participants {
-		s.releaseLocks(decision.Attempt, participant, decision.CommitVersion, countRelease)
+	for _, participant := range participants {
+		s.releaseLocks(attempt, participant, commit, countRelease)
 	}
 	countRelease(nil)
 }

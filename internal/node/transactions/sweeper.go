@@ -37,7 +37,9 @@ func (s *Sweeper) finishOverdue(table *txntable.Table) {
 	now := s.sender.GetClusterTime()
 	for decision := range table.Decisions {
 		if age := now.Sub(decision.Attempt.StartTime()); age >= expiredAge || decision.CommitVersion != 0 && age >= unfinishedAge {
-			s.startOnce(holderKey{id: decision.Attempt.ID()}, func(done func(*pb.Response)) { s.sender.finishDecision(decision, done) })
+			s.startOnce(holderKey{id: decision.Attempt.ID()}, func(done func(*pb.Response)) {
+				s.sender.finishDecision(decision.Attempt, decision.Participants, decision.GetCommit(), done)
+			})
 		}
 	}
 	for intent := range table.Intents {

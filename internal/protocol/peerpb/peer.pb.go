@@ -3720,6 +3720,7 @@ type TxnCommit struct {
 	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
 	IdLow         uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Time          *v1.TxnCommitTime      `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3773,6 +3774,13 @@ func (x *TxnCommit) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *TxnCommit) GetTime() *v1.TxnCommitTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
@@ -4122,11 +4130,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"STEP_PAUSE\x10\x02\x12\x10\n" +
 	"\fSTEP_RELEASE\x10\x03\x12\r\n" +
 	"\tSTEP_SAVE\x10\x04\x12\x10\n" +
-	"\fSTEP_DISCARD\x10\x05\"U\n" +
+	"\fSTEP_DISCARD\x10\x05\"\x84\x01\n" +
 	"\tTxnCommit\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion*~\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12-\n" +
+	"\x04time\x18\x04 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\x04time*~\n" +
 	"\fSnapshotPace\x12\x1d\n" +
 	"\x19SNAPSHOT_PACE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_PACE_SLOWER\x10\x01\x12\x18\n" +
@@ -4202,6 +4211,7 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*v1.ShardStatus)(nil),        // 51: splitkv.v1.ShardStatus
 	(*v1.SplitShardResponse)(nil), // 52: splitkv.v1.SplitShardResponse
 	(*v1.GetNodeResponse)(nil),    // 53: splitkv.v1.GetNodeResponse
+	(*v1.TxnCommitTime)(nil),      // 54: splitkv.v1.TxnCommitTime
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	6,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -4265,11 +4275,12 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 58: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
 	51, // 59: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
 	42, // 60: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	54, // 61: splitkv.peer.v1.TxnCommit.time:type_name -> splitkv.v1.TxnCommitTime
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

@@ -32,7 +32,7 @@ const (
 	TxnLock_MODE_SHARED TxnLock_Mode = 0
 	// The key gets delta added, and others may reserve increments too. value is the counter that the prepare returned.
 	TxnLock_MODE_RESERVED TxnLock_Mode = 1
-	// The key gets value and expires_at_micros.
+	// The key gets value, and expires_at_micros or ttl_ms.
 	TxnLock_MODE_PUT    TxnLock_Mode = 2
 	TxnLock_MODE_DELETE TxnLock_Mode = 3
 )
@@ -673,8 +673,10 @@ type TxnLock struct {
 	Delta           int64  `protobuf:"zigzag64,5,opt,name=delta,proto3" json:"delta,omitempty"`
 	Min             *int64 `protobuf:"zigzag64,6,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max             *int64 `protobuf:"zigzag64,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It counts from the commit's ttl_base_micros. Cluster version 4.
+	TtlMs         uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnLock) Reset() {
@@ -756,12 +758,21 @@ func (x *TxnLock) GetMax() int64 {
 	return 0
 }
 
+func (x *TxnLock) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 type TxnDecision struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *v1.TxnAttempt         `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Zero if the attempt was aborted.
 	CommitVersion uint64               `protobuf:"varint,2,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
 	Participants  []*v1.TxnParticipant `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
+	// Unset if both its times are zero.
+	CommitTime    *v1.TxnCommitTime `protobuf:"bytes,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +824,13 @@ func (x *TxnDecision) GetCommitVersion() uint64 {
 func (x *TxnDecision) GetParticipants() []*v1.TxnParticipant {
 	if x != nil {
 		return x.Participants
+	}
+	return nil
+}
+
+func (x *TxnDecision) GetCommitTime() *v1.TxnCommitTime {
+	if x != nil {
+		return x.CommitTime
 	}
 	return nil
 }
@@ -1793,7 +1811,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\x12&\n" +
 	"\x0flog_time_micros\x18\x04 \x01(\x10R\rlogTimeMicros\x129\n" +
-	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\"\xb0\x02\n" +
+	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\"\xc7\x02\n" +
 	"\aTxnLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +
@@ -1801,18 +1819,21 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\x12\x14\n" +
 	"\x05delta\x18\x05 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x03min\x18\x06 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\"I\n" +
+	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\x12\x15\n" +
+	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\"I\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_SHARED\x10\x00\x12\x11\n" +
 	"\rMODE_RESERVED\x10\x01\x12\f\n" +
 	"\bMODE_PUT\x10\x02\x12\x0f\n" +
 	"\vMODE_DELETE\x10\x03B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xa6\x01\n" +
+	"\x04_max\"\xe2\x01\n" +
 	"\vTxnDecision\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
 	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
-	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\"\x9b\x04\n" +
+	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12:\n" +
+	"\vcommit_time\x18\x04 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
+	"commitTime\"\x9b\x04\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -1959,8 +1980,9 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*v1.TxnLink)(nil),            // 25: splitkv.v1.TxnLink
 	(*v1.TxnAttempt)(nil),         // 26: splitkv.v1.TxnAttempt
 	(*v1.TxnParticipant)(nil),     // 27: splitkv.v1.TxnParticipant
-	(*v1.SetCopyRateRequest)(nil), // 28: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 29: splitkv.state.v1.RetainedLog
+	(*v1.TxnCommitTime)(nil),      // 28: splitkv.v1.TxnCommitTime
+	(*v1.SetCopyRateRequest)(nil), // 29: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 30: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	20, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
@@ -1979,26 +2001,27 @@ var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	0,  // 13: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
 	26, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	21, // 16: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	11, // 17: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	12, // 18: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	20, // 19: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	28, // 20: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	22, // 21: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	23, // 22: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 23: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	20, // 24: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 25: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	29, // 26: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	18, // 27: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	17, // 28: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	16, // 29: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	19, // 30: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 16: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	21, // 17: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	11, // 18: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	12, // 19: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	20, // 20: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	29, // 21: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	22, // 22: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	23, // 23: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 24: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	20, // 25: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 26: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	30, // 27: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	18, // 28: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	17, // 29: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	16, // 30: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	19, // 31: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }

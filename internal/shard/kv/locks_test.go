@@ -95,7 +95,7 @@ func TestFullTxnTableRefusesOnlyPhases(t *testing.T) {
 
 func TestBackupEqualsStateAfterReleases(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s, commitVersions := newTestShard(t), map[pb.TxnAttemptID]uint64{}
+		s, commits := newTestShard(t), map[pb.TxnAttemptID]pb.TxnCommit{}
 		var releases []*pb.TxnResolution
 		for range rapid.IntRange(1, 15).Draw(t, "write_count") {
 			key := rapid.StringMatching(`[a-e]`).Draw(t, "key")
@@ -106,17 +106,16 @@ func TestBackupEqualsStateAfterReleases(t *testing.T) {
 				s.execute(txn)
 			} else if response := s.prepareTxn(txn); response.Participant != nil {
 				version := rapid.SampledFrom([]uint64{0, response.Version, response.Version + 100}).Draw(t, "commit_version")
-				commitVersions[txn.Phase.Attempt.ID()] = version
-				releases = append(releases, &pb.TxnResolution{
-					Kind: pb.TxnResolution_KIND_RELEASE, Attempt: txn.Phase.Attempt, Participant: response.Participant, CommitVersion: version,
-				})
+				commit := pb.TxnCommit{Version: version, Time: &pb.TxnCommitTime{TtlBaseMicros: int64(s.now.Add(time.Second))}}
+				commits[txn.Phase.Attempt.ID()] = commit
+				releases = append(releases, pb.NewRelease(txn.Phase.Attempt, response.Participant, commit))
 			}
 		}
 		start := []byte(rapid.StringMatching(`[a-c]?`).Draw(t, "start"))
 		readBackup := func() (lines []string) {
 			reader := ShardReader{Shard: &pb.Shard{}, Reader: *s.newLockingReader()}
 			reader.LastVersion = s.base.LastVersion
-			require.NoError(t, reader.CommitIntents(commitVersions))
+			require.NoError(t, reader.CommitIntents(commits))
 			require.NoError(t, reader.Scan(start, func(record *pb.Record) bool {
 				require.LessOrEqual(t, record.Version, uint64(reader.LastVersion))
 				lines = append(lines, fmt.Sprintf("%s=%s until %d", record.Key, record.Value, record.ExpiresAtMicros))

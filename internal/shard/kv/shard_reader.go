@@ -44,13 +44,13 @@ func (s *ShardReader) HasEarlierIntent(earlier *txntable.Table, lostShards []*pb
 	return false
 }
 
-// CommitIntents makes Scan include the writes of the attempts in commitVersions, as their releases
+// CommitIntents makes Scan include the writes of the attempts in commits, as their releases
 // would. A record under another lock stays as its prepare saw it, because its expiry waits for the release.
-func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (err error) {
+func (s *ShardReader) CommitIntents(commits map[pb.TxnAttemptID]pb.TxnCommit) (err error) {
 	s.locked = map[string]record{}
 	f := fetcher{source: s.Reader.Source}
 	for intent := range s.Reader.Locks.Intents {
-		version := commitVersions[intent.Attempt.ID()]
+		commit := commits[intent.Attempt.ID()]
 		for _, lock := range intent.Locks {
 			current, isReplaced := s.locked[string(lock.Key)]
 			if !isReplaced {
@@ -58,24 +58,24 @@ func (s *ShardReader) CommitIntents(commitVersions map[pb.TxnAttemptID]uint64) (
 					return err
 				}
 			}
-			s.locked[string(lock.Key)] = resolveLock(txntable.HeldLock{TxnLock: lock, Intent: intent}, current, version, &s.LastVersion)
+			s.locked[string(lock.Key)] = resolveLock(txntable.HeldLock{TxnLock: lock, Intent: intent}, current, commit, &s.LastVersion)
 		}
 	}
 	return nil
 }
 
-func resolveLock(lock txntable.HeldLock, current record, commitVersion uint64, lastVersion *ids.Version) record {
+func resolveLock(lock txntable.HeldLock, current record, commit pb.TxnCommit, lastVersion *ids.Version) record {
 	current = current.asOf(ids.Timestamp(lock.Intent.LogTimeMicros))
-	if lock.Mode != statepb.TxnLock_MODE_SHARED && isCommitted(lock.Intent, commitVersion) {
-		return commitLock(lock.TxnLock, current, ids.Version(commitVersion), lastVersion)
+	if lock.Mode != statepb.TxnLock_MODE_SHARED && isCommitted(lock.Intent, commit.Version) {
+		return commitLock(lock.TxnLock, current, commit, lastVersion)
 	}
 	return current
 }
 
 // ResolveLock returns what the release of lock makes of the stored record, and raises lastVersion. An absent record is nil.
-func ResolveLock(lock txntable.HeldLock, stored *pb.Record, commitVersion uint64, lastVersion *ids.Version) *pb.Record {
+func ResolveLock(lock txntable.HeldLock, stored *pb.Record, commit pb.TxnCommit, lastVersion *ids.Version) *pb.Record {
 	current := record{ids.Version(stored.GetVersion()), ids.Timestamp(stored.GetExpiresAtMicros()), stored.GetValue()}
-	if current = resolveLock(lock, current, commitVersion, lastVersion); !current.isPresent() {
+	if current = resolveLock(lock, current, commit, lastVersion); !current.isPresent() {
 		return nil
 	}
 	return current.toProto(lock.Key)

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -53,7 +52,7 @@ func (e *Evaluator) stageMutations(write *Write, version ids.Version, response *
 		m := &write.mutations[index]
 		next := record{version: version, value: m.value}
 		if m.ttlMs > 0 {
-			next.expiry = e.getTTLBase(write).Add(time.Duration(m.ttlMs) * time.Millisecond)
+			next.expiry = e.computeExpiry(write, m.ttlMs)
 		}
 		switch {
 		case m.kind == pb.Mutation_KIND_DELETE:

@@ -165,7 +165,9 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	intent.UnansweredVersionCount = intent.Version - 1 - uint64(e.answeredVersion)
 	addLock := func(key []byte, mode statepb.TxnLock_Mode, value []byte, expiry ids.Timestamp) {
 		if !slices.ContainsFunc(intent.Locks, func(lock *statepb.TxnLock) bool { return bytes.Equal(lock.Key, key) }) {
-			intent.Locks = append(intent.Locks, &statepb.TxnLock{Key: key, Mode: mode, Value: value, ExpiresAtMicros: int64(expiry)})
+			lock := &statepb.TxnLock{Key: key, Mode: mode, Value: value}
+			setLockExpiry(lock, expiry)
+			intent.Locks = append(intent.Locks, lock)
 		}
 	}
 	for index, staged := range slices.Backward(e.staged) { // A key's last write counts.
@@ -175,7 +177,7 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 			intent.Locks = append(intent.Locks, reservations[index])
 		case staged.isPresent():
 			addLock(m.key, statepb.TxnLock_MODE_PUT, staged.value, staged.expiry)
-			// The leader of the release must know that writes which follow it depend on the time.
+			// The leader of the release must know that writes which follow it depend on the time. For a pending expiry, it asks Table.HasTTL.
 			e.entry.LatestExpiry = max(e.entry.LatestExpiry, staged.expiry)
 		default:
 			addLock(m.key, statepb.TxnLock_MODE_DELETE, nil, 0)
@@ -207,7 +209,9 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 	// Shared locks need no decision: a commit releases them as an abort does.
 	if len(phase.Participants) > 0 {
 		e.logTxnChange(&statepb.TxnChange{
-			Decision:    &statepb.TxnDecision{Attempt: phase.Attempt, CommitVersion: uint64(version), Participants: phase.Participants},
+			Decision: &statepb.TxnDecision{
+				Attempt: phase.Attempt, CommitVersion: uint64(version), CommitTime: e.newCommitTime(write), Participants: phase.Participants,
+			},
 			LinkVersion: uint64(version),
 		})
 	}
@@ -215,7 +219,8 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 	response.Records = insertElements(response.Records, phase.Prepared.GetRecords(), phase.RecordIndexes)
 	for index, read := range response.Records {
 		if read.Version == pendingVersion { // The request may own read.
-			response.Records[index] = record{version, ids.Timestamp(read.ExpiresAtMicros), read.Value}.toProto(read.Key)
+			expiry := resolveExpiry(ids.Timestamp(read.ExpiresAtMicros), e.getTTLBase(write))
+			response.Records[index] = record{version, expiry, read.Value}.toProto(read.Key)
 		}
 	}
 }
@@ -229,8 +234,8 @@ func insertElements[T any](list, elements []T, ascendingIndexes []uint32) []T {
 
 // reportCommit tells a coordinator whether the applied result, which may be a stored one, is that of its own attempt.
 func (e *Evaluator) reportCommit(attempt *pb.TxnAttempt, response *pb.Response) {
-	if e.txns.FindDecision(attempt.ID()).GetCommitVersion() != 0 {
-		response.TxnState = pb.TxnState_TXN_STATE_COMMITTED
+	if commit := e.txns.FindDecision(attempt.ID()).GetCommit(); commit.Version != 0 {
+		response.TxnState, response.CommitTime = pb.TxnState_TXN_STATE_COMMITTED, commit.Time
 	}
 }
 

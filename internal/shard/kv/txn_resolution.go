@@ -21,9 +21,9 @@ func (e *Evaluator) evaluateResolution(write *Write, response *pb.Response) {
 		if decision == nil && e.isBeforeDeadline(attempt) {
 			e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: attempt}})
 		}
-		response.Version = decision.GetCommitVersion()
+		response.SetCommit(decision.GetCommit())
 	case pb.TxnResolution_KIND_QUERY:
-		response.Version = e.txns.FindDecision(attempt.ID()).GetCommitVersion()
+		response.SetCommit(e.txns.FindDecision(attempt.ID()).GetCommit())
 	case pb.TxnResolution_KIND_RELEASE:
 		e.releaseIntent(write, response)
 	default:
@@ -63,7 +63,7 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 				current, operands = e.getRecord(key, &operands[0]), operands[1:]
 			}
 			if lock.Mode != statepb.TxnLock_MODE_SHARED {
-				e.putRecord(key, commitLock(lock, current, ids.Version(release.CommitVersion), &e.entry.LastVersion))
+				e.putRecord(key, commitLock(lock, current, release.GetCommit(), &e.entry.LastVersion))
 				hasWritten = true
 			}
 		}
@@ -81,11 +81,12 @@ func isCommitted(intent *statepb.TxnIntent, commitVersion uint64) bool {
 }
 
 // commitLock returns the record that a lock other than a shared one leaves, and raises lastVersion. Only a reservation reads current.
-func commitLock(lock *statepb.TxnLock, current record, version ids.Version, lastVersion *ids.Version) record {
+func commitLock(lock *statepb.TxnLock, current record, commit pb.TxnCommit, lastVersion *ids.Version) record {
+	version := ids.Version(commit.Version)
 	*lastVersion = max(*lastVersion, version)
 	switch lock.Mode {
 	case statepb.TxnLock_MODE_PUT:
-		return record{version, ids.Timestamp(lock.ExpiresAtMicros), lock.Value}
+		return record{version, getCommittedExpiry(lock, commit), lock.Value}
 	case statepb.TxnLock_MODE_RESERVED:
 		counter, _ := current.parseCounter() // Only increments have changed it since the prepare.
 		value := strconv.AppendInt(nil, counter+lock.Delta, 10)

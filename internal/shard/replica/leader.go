@@ -95,7 +95,9 @@ func newLeader(r *Replica) *leader {
 		a.queue.Post(func() {
 			base := a.startEvaluation(l.writes.versions)
 			base.OnExpiringRecord = l.expiries.addWrittenRecord
+			hasLockWithTTL := base.Txns.HasTTL() // Its release does not pass the gate.
 			r.post(func() {
+				l.clockGate.hasSeenTTL = l.clockGate.hasSeenTTL || hasLockWithTTL
 				l.writes.Start(l.term, base)
 				l.holds.set(holdEarlierTerms, false)
 			})

@@ -53,6 +53,7 @@ func DescribeHolder(intent *statepb.TxnIntent) *pb.LockHolder {
 		if lock.Mode == statepb.TxnLock_MODE_RESERVED {
 			participant.CounterKeys = append(participant.CounterKeys, lock.Key)
 		}
+		participant.HasTtl = participant.HasTtl || lock.TtlMs != 0
 	}
 	return &pb.LockHolder{Attempt: intent.Attempt, Participant: participant}
 }

@@ -17,6 +17,15 @@ func (t *Table) IteratePendingWrites(keyRange keys.Range) iter.Seq[*statepb.TxnI
 	}
 }
 
+// HasTTL reports whether a lock has a TTL that counts from its commit.
+func (t *Table) HasTTL() (hasTTL bool) {
+	t.VisitLocks(nil, func(lock HeldLock) bool {
+		hasTTL = lock.TtlMs != 0
+		return !hasTTL
+	})
+	return hasTTL
+}
+
 // GetResolvedTime takes the log time of the table's entry. The log up to there has
 // every write to keyRange that committed before the result, since a commit follows its prepares.
 func (t *Table) GetResolvedTime(keyRange keys.Range, logTime ids.Timestamp) ids.Timestamp {

@@ -69,8 +69,8 @@ type pendingIntents struct {
 	homes keys.RangeSet
 	// No intent's prepare is earlier than preparedAfter.
 	preparedAfter ids.Timestamp
-	// commitVersions has zero for an attempt that had not committed.
-	commitVersions map[pb.TxnAttemptID]uint64
+	// commits has zero for an attempt that had not committed.
+	commits map[pb.TxnAttemptID]pb.TxnCommit
 }
 
 func (p *pendingIntents) addIntents(history *txnHistory, ranges keys.RangeSet, at ids.Timestamp) {
@@ -92,17 +92,17 @@ func (p *pendingIntents) findCommits(ctx context.Context, reader *reader, at ids
 	if len(p.homes) == 0 {
 		return nil
 	}
-	p.commitVersions = map[pb.TxnAttemptID]uint64{}
+	p.commits = map[pb.TxnAttemptID]pb.TxnCommit{}
 	for intent := range p.table.Intents {
-		p.commitVersions[intent.Attempt.ID()] = 0
+		p.commits[intent.Attempt.ID()] = pb.TxnCommit{}
 	}
 	var mutex sync.Mutex
 	addDecision := func(change *statepb.TxnChange) {
 		if decision := change.Decision; decision.GetCommitVersion() != 0 && decision.Attempt != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if _, isPending := p.commitVersions[decision.Attempt.ID()]; isPending {
-				p.commitVersions[decision.Attempt.ID()] = decision.CommitVersion
+			if _, isPending := p.commits[decision.Attempt.ID()]; isPending {
+				p.commits[decision.Attempt.ID()] = decision.GetCommit()
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (s *State) NewLaterTxns(ranges keys.RangeSet) *LaterTxns {
 		l.Ends = append(l.Ends, piece.Descriptor{Start: part.Start, End: part.End, LastVersion: part.Piece.LastVersion})
 	}
 	for intent := range s.intents.table.Intents {
-		if s.intents.commitVersions[intent.Attempt.ID()] == 0 {
+		if s.intents.commits[intent.Attempt.ID()].Version == 0 {
 			l.addChange(&statepb.TxnChange{Intent: intent})
 		}
 	}

@@ -114,7 +114,7 @@ func (m *merger) addLockedKeysBefore(limit []byte) {
 // addResolvedRecord takes nil for a key that is not stored.
 func (m *merger) addResolvedRecord(key []byte, record *pb.Record) {
 	for ; len(m.locks) > 0 && bytes.Equal(m.locks[0].Key, key); m.locks = m.locks[1:] {
-		record = kv.ResolveLock(m.locks[0], record, m.state.intents.commitVersions[m.locks[0].Intent.Attempt.ID()], &m.lastVersion)
+		record = kv.ResolveLock(m.locks[0], record, m.state.intents.commits[m.locks[0].Intent.Attempt.ID()], &m.lastVersion)
 	}
 	if record != nil && (record.ExpiresAtMicros == 0 || record.ExpiresAtMicros > int64(m.state.Time)) {
 		m.block.Records = append(m.block.Records, record)

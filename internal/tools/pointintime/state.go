@@ -87,8 +87,8 @@ func Replay(ctx context.Context, source *archive.Archive, options Options) (*Sta
 	if err != nil {
 		return nil, errors.Join(err, state.Close())
 	}
-	for _, version := range state.intents.commitVersions {
-		state.loggedVersion = max(state.loggedVersion, ids.Version(version))
+	for _, commit := range state.intents.commits {
+		state.loggedVersion = max(state.loggedVersion, ids.Version(commit.Version))
 	}
 	state.LastVersion = state.loggedVersion + ids.Version(state.intents.table.GetStats().LockCount)
 	slices.SortFunc(state.Parts, func(a, b Part) int { return bytes.Compare(a.Start, b.Start) })
