@@ -54,12 +54,13 @@ func (s *Store) CollectGarbage(flush func()) {
 		return
 	}
 	s.engine.options.Runtime.Go(func() {
-		var err error
-		if mayHaveGarbage {
-			err = s.db.Use(func() error {
-				return errors.Join(s.collectDeletedSpans(flush), s.collectScannedGarbage(flush), s.collectGarbage(flush))
-			})
-		}
+		err := s.db.Use(func() error {
+			backlogErr := s.db.CompactUnattendedBacklog(s.garbage.ctx)
+			if !mayHaveGarbage {
+				return backlogErr
+			}
+			return errors.Join(backlogErr, s.collectDeletedSpans(flush), s.collectScannedGarbage(flush), s.collectGarbage(flush))
+		})
 		s.coalesceSmallTables(func(coalesceErr error) {
 			defer s.garbage.isRunning.Store(false)
 			if err := errors.Join(err, coalesceErr); err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {

@@ -33,7 +33,7 @@ func (s pebbleScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 		s.enqueueLocked()
 		return false, nil
 	}
-	s.budget.runningCount++
+	s.addRunningLocked(1)
 	return true, &grant{Scheduler: s.Scheduler}
 }
 
@@ -54,7 +54,7 @@ func (s *grant) Done() {
 	s.callDB(s.onDone)
 	s.budget.mu.Lock()
 	s.demand.excessSeekCount = 0
-	s.budget.runningCount--
+	s.addRunningLocked(-1)
 	s.budget.mu.Unlock()
 	s.budget.grant()
 }

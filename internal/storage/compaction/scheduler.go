@@ -91,7 +91,7 @@ func (b *Budget) grant() {
 		}
 		s := b.waiting[index]
 		b.waiting = slices.Delete(b.waiting, index, index+1)
-		b.runningCount++
+		s.addRunningLocked(1)
 		b.mu.Unlock()
 		started := false
 		s.callDB(func() { started = s.db.Schedule(&grant{Scheduler: s}) })
@@ -99,7 +99,7 @@ func (b *Budget) grant() {
 		if started {
 			s.enqueueLocked() // Pebble does not ask again until it has refused a grant
 		} else {
-			b.runningCount--
+			s.addRunningLocked(-1)
 		}
 	}
 }
@@ -110,8 +110,9 @@ type Scheduler struct {
 	budget *Budget
 	onDone func()
 
-	demand  demand        // guarded by budget.mu
-	backlog atomic.Uint64 // the bits of demand.getBacklog()
+	demand       demand        // guarded by budget.mu
+	runningCount int           // guarded by budget.mu
+	backlog      atomic.Uint64 // the bits of demand.getBacklog()
 
 	dbMu sync.RWMutex // ordered before Pebble's locks
 	db   pebble.DBForCompaction
@@ -130,6 +131,11 @@ func (s *Scheduler) Configure(options *pebble.Options) {
 
 func (s *Scheduler) canStartLocked() bool {
 	return s.budget.runningCount < min(s.demand.getLimit(s.budget.baseLimit), s.budget.limit)
+}
+
+func (s *Scheduler) addRunningLocked(count int) {
+	s.runningCount += count
+	s.budget.runningCount += count
 }
 
 // updateDemand starts, in the background, the compactions that update permits.
@@ -184,6 +190,13 @@ func (s *Scheduler) IsTooDeep() bool {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
 	return s.demand.getDepthBacklog() >= 1
+}
+
+// IsBacklogUnattended reports whether level 0 is due, and Pebble neither runs a compaction nor asks for one.
+func (s *Scheduler) IsBacklogUnattended() bool {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.demand.getBacklog() >= 1 && !s.demand.isPaused && !s.demand.isStopped && s.runningCount == 0 && !slices.Contains(s.budget.waiting, s)
 }
 
 // Inherit gives s an equal share, as one of childCount, of the surge that parent is in.
