@@ -48,6 +48,8 @@ type flow struct {
 	offeredCount int
 	// shedCount is the number of writes that ShedWrite has refused since the last tick.
 	shedCount atomic.Int64
+	// hasShedQueued says that a queue, here or in a socket, has caused one of those refusals.
+	hasShedQueued atomic.Bool
 	// hasFullQueue says that the queue could fill the whole window.
 	hasFullQueue atomic.Bool
 }
@@ -140,8 +142,10 @@ func (f *flow) hasBacklog() bool { return f.queue != nil && f.queue.Len() > 0 }
 // recordBacklog follows each change of the queue.
 func (f *flow) recordBacklog() {
 	f.hasFullQueue.Store(f.queue.Len() >= f.window.GetCreditCost())
-	f.hasLackedCredit = f.hasLackedCredit || f.hasBacklog() && f.window.GetFreeCost() <= 0
+	f.hasLackedCredit = f.hasLackedCredit || f.lacksCredit()
 }
+
+func (f *flow) lacksCredit() bool { return f.hasBacklog() && f.window.GetFreeCost() <= 0 }
 
 func (f *flow) takeCredit(calls []replica.Call, now time.Duration) batch {
 	f.nextSendTime = getNextSendTime(f.latency, now)

@@ -206,6 +206,27 @@ func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
 	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
 }
 
+func TestOnlyQueueExtendsOverload(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		f, _ := newFixtureWithoutCredit(t)
+		write := admission.EncodedWrite{Key: []byte("a"), Generation: 1, RemainingMs: 100, Transit: 30 * time.Millisecond, IsLate: isLate}
+		for id := range uint64(15) {
+			request := newPut(id, "a")
+			request.RemainingMs = write.RemainingMs
+			f.RunFor(10 * time.Millisecond)
+			f.submit(request)
+		}
+		f.Tick()
+		require.NotNil(t, f.ShedWrite(write))
+		for range 30 {
+			f.ShedWrite(write)
+			f.RunFor(50 * time.Millisecond)
+			f.Tick()
+		}
+		require.Equal(t, isLate, f.ShedWrite(write) != nil)
+	}
+}
+
 func TestWriteInDoubtWaitsBehindNoBacklog(t *testing.T) {
 	f, _ := newFixtureWithoutCredit(t)
 	fresh, inDoubt := newPut(2, "b"), newPut(3, "c")

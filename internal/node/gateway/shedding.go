@@ -20,7 +20,10 @@ func (f *forwarder) publishOverloadsLocked(now time.Duration) {
 	for _, queued := range f.flows.queued {
 		if shedCount := int(queued.shedCount.Swap(0)); shedCount > 0 {
 			queued.offeredCount += shedCount
-			queued.queue.RecordRefusal(now)
+			// Only a queue extends an overload. A distant client's writes are always stale, and their refusals would never let it end.
+			if queued.hasShedQueued.Swap(false) || queued.lacksCredit() {
+				queued.queue.RecordRefusal(now)
+			}
 			f.gateway.Rejections.Add(int64(shedCount))
 		}
 		queued.recordBacklog()
@@ -42,6 +45,9 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 	for _, overload := range *g.forwarder.overloads.Load() {
 		if overload.shard == ids.ShardID(shard.GetId()) && overload.class == write.GetClass() && write.GetTimeout() <= overload.maxTimeout &&
 			(write.IsStale() || overload.hasFullQueue.Load()) && !g.hasUnavailableLeader(overload.shard) {
+			if (write.IsLate || overload.hasFullQueue.Load()) && !overload.hasShedQueued.Load() {
+				overload.hasShedQueued.Store(true)
+			}
 			overload.shedCount.Add(1)
 			return admission.OverloadedFailure
 		}
