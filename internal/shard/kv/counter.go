@@ -33,3 +33,10 @@ func (r record) parseCounter() (counter int64, isCounter bool) {
 	counter, err := strconv.ParseInt(unsafe.String(unsafe.SliceData(r.value), len(r.value)), 10, 64)
 	return counter, err == nil
 }
+
+// trimCounter drops the leading zeros of a counter, and returns how many bytes that saves.
+func (r *record) trimCounter() (savedBytes int) {
+	counter, _ := r.parseCounter()
+	savedBytes, r.value = len(r.value), strconv.AppendInt(nil, counter, 10)
+	return savedBytes - len(r.value)
+}

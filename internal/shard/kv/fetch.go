@@ -165,6 +165,9 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 		if operand := &write.operands[index]; write.request.GetLoad() != nil && !operand.asOf(logTime).isPresent() {
 			f.rowBytes, operand.value = f.rowBytes-len(operand.value), nil
 		}
+		if operand := &write.operands[index]; len(operand.value) > maxCounterBytes && write.request.GetResolution() != nil {
+			f.rowBytes -= operand.trimCounter() // A release cannot be refused, so its operands must never pass the limit.
+		}
 		if operandBytes += len(write.operands[index].value); operandBytes > pb.MaxStoredOperandBytes && write.request.GetLoad() == nil {
 			retainedBytes := write.dropExpiringValues(index+1, operandBytes)
 			f.rowBytes, operandBytes = f.rowBytes-operandBytes+retainedBytes, retainedBytes

@@ -128,6 +128,9 @@ func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statep
 			continue
 		}
 		current := e.getRecord(m.hashedKey, &write.operands[operandIndex])
+		if len(current.value) > maxCounterBytes { // A release reads its counters again, and bypasses admission.
+			continue
+		}
 		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.delta}
 		if m.hasMin {
 			lock.Min = new(m.min)
