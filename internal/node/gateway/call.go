@@ -28,6 +28,8 @@ type origin struct {
 	isSystem bool
 	// forwarder is the node that forwarded the batch, or zero.
 	forwarder ids.NodeID
+	// mayRelay is the forward's may_relay_requests.
+	mayRelay bool
 	// senderDelay is that of admission.Deadline.
 	senderDelay time.Duration
 }

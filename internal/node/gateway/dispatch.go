@@ -93,14 +93,20 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			waiting = append(waiting, c)
 		case c.mustReturn:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, handedOver)
-		case c.forwarder != 0 || now-c.arrival-c.creditWait > holdTimeout:
+		case !c.mayForward() || now-c.arrival-c.creditWait > holdTimeout:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		default:
 			outgoing = append(outgoing, c)
 		}
 	}
 	if len(outgoing) > 0 {
-		waiting = append(waiting, g.forwardCalls(route, view, outgoing, now)...)
+		resolutions, others := partitionCalls(outgoing, isFirstHopResolution)
+		if len(resolutions) > 0 {
+			waiting = append(waiting, g.forwardResolutions(route, view, resolutions, now)...)
+		}
+		if len(others) > 0 {
+			waiting = append(waiting, g.forwardCalls(route, view, others, now)...)
+		}
 	}
 	g.waiting.add(waiting, g.waiting.changeCount.Load() != changeCount)
 }
@@ -118,9 +124,9 @@ func (g *Gateway) submitCalls(local *replica.Replica, route *pb.Route, calls []r
 	}
 }
 
-// forwardCalls returns the calls that must wait.
-func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []replica.Call, now time.Duration) []replica.Call {
-	// The call with the most rejections selects the node, so it must be among those sent.
+// prioritizeRejected puts the call with the most rejections under route first, and returns their number.
+// That call selects the node, so it must be among those sent.
+func prioritizeRejected(route *pb.Route, calls []replica.Call) (rejectionCount int) {
 	for index, element := range calls {
 		if c := element.(*call); c.rejectedRoute != route {
 			c.rejectionCount = 0
@@ -128,11 +134,17 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 			calls[0], calls[index] = calls[index], calls[0]
 		}
 	}
+	return calls[0].(*call).rejectionCount
+}
+
+// forwardCalls returns the calls that must wait.
+func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []replica.Call, now time.Duration) []replica.Call {
+	rejectionCount := prioritizeRejected(route, calls)
 	// Other members have named no better leader. It gets no request while it is suspect, and its first probe may be lost.
-	if calls[0].(*call).rejectionCount > 0 {
+	if rejectionCount > 0 {
 		g.forwarder.probeSuspect(ids.NodeID(route.GetLeaderNodeId()), now)
 	}
-	for _, node := range g.listCandidates(route, view, calls[0].(*call).rejectionCount) {
+	for _, node := range g.listCandidates(route, view, rejectionCount) {
 		if uint64(node) == route.LeaderNodeId || node == view.Leader {
 			if calls = g.forwarder.sendToLeader(node, route, calls, now); len(calls) == 0 || g.forwarder.isFull(node) {
 				break

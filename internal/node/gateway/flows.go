@@ -66,7 +66,9 @@ type flowTable struct {
 
 // batch is the calls of one forward.
 type batch struct {
-	calls []replica.Call
+	// mayRelay is the forward's may_relay_requests.
+	mayRelay bool
+	calls    []replica.Call
 	// flow is nil if the calls take no credit. The other fields are those of peerpb.Forward.
 	flow                       *flow
 	inFlightCost, offeredCount int

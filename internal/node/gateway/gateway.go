@@ -6,7 +6,7 @@
 // The client makes one attempt and no look-up, so a cutover starts no retry storm.
 //
 // A request is forwarded by its first node only. Any other node serves it or
-// sends it back with what it knows, so requests cannot circle.
+// sends it back with what it knows, so requests cannot circle. Only a resolution may take one more hop.
 //
 // A request needs credit from the leader's node, even if that is this one. The excess of an overload
 // waits here for it, and is refused here, at no cost to the leader.
@@ -195,6 +195,7 @@ func (g *Gateway) NotifyChange() {
 func (g *Gateway) Tick() {
 	g.forwarder.refuseLateCalls()
 	g.forwarder.expire()
+	g.forwarder.redirectSilentResolutions()
 	g.forwarder.failUnreachableCalls()
 	g.searches.removeEnded(g.Runtime.Elapsed())
 	g.FanIn.Tick(g.Runtime.Elapsed())
@@ -234,7 +235,9 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 		collector.prepareGrant(message, len(requests.FlatWrites) > 0 || requests.Messages[0].IsWrite(), transit)
 	}
 	senderDelay := admission.GetSenderDelay(time.Duration(message.WaitMs)*time.Millisecond, transit)
-	g.execute(requests, origin{responder: collector, isSystem: message.System, forwarder: from, senderDelay: senderDelay}, transit)
+	g.execute(requests, origin{
+		responder: collector, isSystem: message.System, forwarder: from, mayRelay: message.MayRelayRequests, senderDelay: senderDelay,
+	}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.

@@ -55,12 +55,16 @@ func partitionCalls(calls []replica.Call, matches func(replica.Call) bool) (matc
 
 // sendWithoutCredit forwards calls to node, and returns those that were certainly not sent.
 func (f *forwarder) sendWithoutCredit(node ids.NodeID, route *pb.Route, calls []replica.Call) []replica.Call {
-	var batches []batch
+	return f.sendBatches(node, route, divideCalls(calls))
+}
+
+// divideCalls returns batches that take no credit.
+func divideCalls(calls []replica.Call) (batches []batch) {
 	for len(calls) > 0 {
 		count := countForwardable(calls, math.MaxInt)
 		batches, calls = append(batches, batch{calls: calls[:count:count]}), calls[count:]
 	}
-	return f.sendBatches(node, route, batches)
+	return batches
 }
 
 // sendBatches returns the calls that were certainly not sent.
@@ -74,7 +78,7 @@ func (f *forwarder) sendBatches(node ids.NodeID, route *pb.Route, batches []batc
 		message := &peerpb.Forward{
 			System: route.Shard.ShardID() == ids.SystemShard, Requests: requests,
 			ShardId: route.Shard.Id, InFlightCost: uint32(next.inFlightCost), OfferedCount: uint32(next.offeredCount),
-			WaitMs: uint32((now - next.calls[0].(*call).arrival).Milliseconds()),
+			WaitMs: uint32((now - next.calls[0].(*call).arrival).Milliseconds()), MayRelayRequests: next.mayRelay,
 		}
 		pending := &forward{batch: next, node: node, route: route, remaining: len(requests), memoryBytes: size + len(requests)*admission.RequestOverheadBytes}
 		if f.send(pending, message) {

@@ -2322,6 +2322,8 @@ type Forward struct {
 	MayRelayCommand bool `protobuf:"varint,7,opt,name=may_relay_command,json=mayRelayCommand,proto3" json:"may_relay_command,omitempty"`
 	// The receiver describes its node.
 	DescribeNode bool `protobuf:"varint,8,opt,name=describe_node,json=describeNode,proto3" json:"describe_node,omitempty"`
+	// requests are resolutions, and a receiver that does not lead passes them on to the leader, once. Releases before 2 send them back.
+	MayRelayRequests bool `protobuf:"varint,210,opt,name=may_relay_requests,json=mayRelayRequests,proto3" json:"may_relay_requests,omitempty"`
 	// The shard to which the sender routed requests.
 	ShardId uint64 `protobuf:"varint,30,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The cost that the requests' flow has in flight, these included. Zero if they take no credit.
@@ -2418,6 +2420,13 @@ func (x *Forward) GetMayRelayCommand() bool {
 func (x *Forward) GetDescribeNode() bool {
 	if x != nil {
 		return x.DescribeNode
+	}
+	return false
+}
+
+func (x *Forward) GetMayRelayRequests() bool {
+	if x != nil {
+		return x.MayRelayRequests
 	}
 	return false
 }
@@ -3996,7 +4005,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\x05 \x01(\rR\tageMicros\x120\n" +
 	"\x14message_delay_micros\x18\x06 \x01(\rR\x12messageDelayMicros\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\"\xcb\x03\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"\xfa\x03\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12\x1a\n" +
@@ -4005,7 +4014,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\x123\n" +
 	"\x05probe\x18\x06 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12*\n" +
 	"\x11may_relay_command\x18\a \x01(\bR\x0fmayRelayCommand\x12#\n" +
-	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\x12\x19\n" +
+	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\x12-\n" +
+	"\x12may_relay_requests\x18\xd2\x01 \x01(\bR\x10mayRelayRequests\x12\x19\n" +
 	"\bshard_id\x18\x1e \x01(\x04R\ashardId\x12$\n" +
 	"\x0ein_flight_cost\x18\x1f \x01(\rR\finFlightCost\x12#\n" +
 	"\roffered_count\x18  \x01(\rR\fofferedCount\x12\x17\n" +

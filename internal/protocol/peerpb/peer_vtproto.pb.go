@@ -653,6 +653,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Probe = m.Probe.CloneVT()
 	r.MayRelayCommand = m.MayRelayCommand
 	r.DescribeNode = m.DescribeNode
+	r.MayRelayRequests = m.MayRelayRequests
 	r.ShardId = m.ShardId
 	r.InFlightCost = m.InFlightCost
 	r.OfferedCount = m.OfferedCount
@@ -2137,6 +2138,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if this.FrameBytes != that.FrameBytes {
+		return false
+	}
+	if this.MayRelayRequests != that.MayRelayRequests {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4961,6 +4965,18 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayRelayRequests {
+		i--
+		if m.MayRelayRequests {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.FrameBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameBytes))
 		i--
@@ -7230,6 +7246,9 @@ func (m *Forward) SizeVT() (n int) {
 	}
 	if m.FrameBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameBytes))
+	}
+	if m.MayRelayRequests {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12768,6 +12787,26 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRelayRequests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRelayRequests = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20723,6 +20762,26 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRelayRequests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRelayRequests = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

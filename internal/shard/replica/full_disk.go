@@ -20,7 +20,7 @@ const (
 	AppendReserveShare = 1.0 / 4
 	// deletionReserveShare is for clients' deletions, which may store an idempotency key.
 	deletionReserveShare = 1.0 / 8
-	// ReclaimReserveShare is for all other work that frees space.
+	// ReclaimReserveShare is for all other work that frees space or locks.
 	ReclaimReserveShare = 1.0 / 32
 )
 
@@ -78,6 +78,11 @@ func (l *leader) checkDiskSpace() (failure *pb.Failure, canDelete bool) {
 		return followerDisksFull, true
 	}
 	return nil, true
+}
+
+// hasSpaceToResolve admits a resolution for as long as followers accept any entry, because locks in other shards wait for it.
+func (l *leader) hasSpaceToResolve(call *submittedCall) bool {
+	return !call.write.IsFlat() && call.Request().Resolution != nil && l.shared.HasFreeReserve(ReclaimReserveShare)
 }
 
 // needsExhaustedMember reports whether the live members have a quorum only with an exhausted disk.

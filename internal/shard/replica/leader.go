@@ -129,7 +129,7 @@ func (l *leader) admit(calls []submittedCall) {
 		switch {
 		case call.write == nil:
 			l.reads.admit(call)
-		case diskFailure != nil && (!call.onlyDeletes || !canDelete):
+		case diskFailure != nil && (!call.onlyDeletes || !canDelete) && !l.hasSpaceToResolve(call):
 			l.reject(diskFailure, call)
 		case !l.clockGate.holdWrite(call):
 			l.writes.admit(call)
