@@ -57,10 +57,11 @@ func (b *encodedBatch) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 // sender encodes, batches and writes one connection's requests. It has no access to its
 // dispatcher, whose mutex no caller may hold. It has a goroutine only while it writes.
 type sender struct {
-	socket     *rpc.Conn
-	close      context.CancelFunc
-	hybridTime hybridTimeCarrier
-	isBlocking *atomic.Bool
+	socket        *rpc.Conn
+	close         context.CancelFunc
+	hybridTime    hybridTimeCarrier
+	recoveryEpoch recoveryEpochCarrier
+	isBlocking    *atomic.Bool
 
 	// The client reads these without mutex. isWriting says that the sending goroutine
 	// has begun to run, so that whatever is still queued waits for the socket.
@@ -112,7 +113,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 		request.RemainingMs = admission.ToRemainingMs(deadline - s.batchStart)
 	}
 	batch, size := s.queue[len(s.queue)-1], request.SizeVT()
-	batch.data = s.hybridTime.appendIfNewer(batch.data)
+	batch.data = s.recoveryEpoch.appendIfNewer(s.hybridTime.appendIfNewer(batch.data))
 	data := protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchRequestsField, protowire.BytesType), uint64(size))
 	batch.data = slices.Grow(data, size)[:len(data)+size]
 	_, _ = request.MarshalToSizedBufferVT(batch.data) // Fills the last size bytes; these messages cannot fail to encode.

@@ -151,10 +151,14 @@ func (w *watch) runStream(ctx context.Context, address string) error {
 	defer context.AfterFunc(ctx, interrupt)()
 	silence := time.AfterFunc(w.silenceTimeout, interrupt)
 	defer silence.Stop()
-	channel.sendCommand(&pb.WatchCommand{WatchId: id, Open: w.request.CloneVT()})
+	recoveryEpoch := c.routes.GetRecoveryEpoch()
+	channel.sendCommand(&pb.WatchCommand{WatchId: id, Open: w.request.CloneVT(), RecoveryEpoch: recoveryEpoch})
 	for update := <-updates; !isInterrupted.Load() && ctx.Err() == nil; update = <-updates {
 		if silence.Stop(); update.ErrorCode != 0 {
 			return status.Error(codes.Code(update.ErrorCode), update.ErrorMessage)
+		}
+		if c.routes.GetRecoveryEpoch() != recoveryEpoch {
+			return status.Error(codes.Unavailable, "a recovery may have retired the node")
 		}
 		changes, cursor, err := w.decoder.decodeChanges(update.Response)
 		if err != nil {

@@ -135,6 +135,8 @@ type Node struct {
 	dialBackFailure               atomic.Pointer[string]
 	// isIdle means that no replica needed the last tick. Each wake-up then costs more than the work that it does.
 	isIdle atomic.Bool
+	// absentPingCount belongs to pingAbsentNodes.
+	absentPingCount int
 	// isStopped ends the periodic tasks.
 	isStopped atomic.Bool
 

@@ -14,6 +14,9 @@ import (
 
 const (
 	firstNodePingInterval = time.Second
+	// At most maxAbsentNodePings absent nodes get a ping in each absentNodePingInterval.
+	maxAbsentNodePings     = 4
+	absentNodePingInterval = time.Second
 	// memberContactTimeout covers a ping interval and the longest pause between a peer's attempts to connect.
 	memberContactTimeout = 3 * time.Second
 )
@@ -28,7 +31,7 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 		nodes = append(nodes, ids.NodeID(registered.Id))
 	}
 	for _, address := range h.listUnregisteredJoinAddresses() {
-		if member, hasAnswered := h.options.ProbeJoinAddress(address); !hasAnswered && !h.isRetiredAddress(address) {
+		if member, hasAnswered := h.options.ProbeJoinAddress(address); !hasAnswered && !h.isKnownToBeUnused(address) {
 			silentAddresses = append(silentAddresses, address)
 		} else if member != nil {
 			nodes = append(nodes, ids.NodeID(member.Id))
@@ -56,6 +59,20 @@ func (n *Node) pingFirstNode() {
 		if first := ids.NodeID(registry[0].Id); !n.shared.Peers.IsLive(first) && !n.shared.Peers.IsDown(first) {
 			n.shared.Peers.SendPing(first)
 		}
+	}
+}
+
+// pingAbsentNodes lets a node that returns learn of this one, although all nodes that it knew may be lost. It would otherwise
+// take every shard for lost, and a recovery through it would create second owners. Removed nodes get a ping only in an outage.
+func (n *Node) pingAbsentNodes() {
+	isCutOff := n.directory.IsCutOff()
+	if !isCutOff && (directoryHost{n}).GetSystemLeaderTerm() == 0 {
+		return
+	}
+	absent := n.directory.ListAbsentNodes(isCutOff)
+	for range min(len(absent), maxAbsentNodePings) {
+		n.absentPingCount++
+		n.shared.Peers.SendPing(absent[n.absentPingCount%len(absent)])
 	}
 }
 

@@ -34,6 +34,7 @@ func (n *Node) startPeriodicTasks() {
 		for _, r := range n.replicas.list() {
 			n.replicas.recordMissedCutoverEpoch(r)
 		}
+		n.storeRecoveryEpoch()
 		n.replicas.stopFailingReplicas()
 		n.replicas.removeStaleReplicas(collector)
 	})

@@ -77,8 +77,23 @@ func (n *Node) GetRequiredVersion(peer ids.NodeID) ids.ClusterVersion {
 	return n.GetDiskVersion()
 }
 
-func (n *Node) isRetiredAddress(address string) bool {
-	return slices.ContainsFunc(n.fence.Load().GetRetiredNodeIds(), func(id uint64) bool { return n.directory.GetAddress(ids.NodeID(id)) == address })
+// isKnownToBeUnused reports whether address is that of a retired node, and this disk cannot have forgotten a replacement there.
+func (n *Node) isKnownToBeUnused(address string) bool {
+	identity := n.shared.Catalog.Identity()
+	return identity.FencedDiskEpoch == identity.DiskEpoch &&
+		slices.ContainsFunc(n.fence.Load().GetRetiredNodeIds(), func(id uint64) bool { return n.directory.GetAddress(ids.NodeID(id)) == address })
+}
+
+// GetRecoveryEpoch returns the epoch of the last recovery that the node knows of. A retired node never learns of its own.
+func (n *Node) GetRecoveryEpoch() uint64 {
+	return max(n.fence.Load().GetEpoch(), n.routes.GetRecoveryEpoch())
+}
+
+// storeRecoveryEpoch lets a node that joined after a recovery know of it after a restart, even while the system shard is down.
+func (n *Node) storeRecoveryEpoch() {
+	if epoch := n.routes.GetRecoveryEpoch(); epoch > n.fence.Load().GetEpoch() {
+		n.extendFence(&statepb.RecoveryFence{Epoch: epoch}, func() {})
+	}
 }
 
 func (s *replicaSet) isFenced(record *statepb.Catalog) bool {

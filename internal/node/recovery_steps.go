@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/rebuild"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 var errConcurrentRecovery = status.Error(codes.FailedPrecondition, "another recovery of shards is running")
@@ -60,6 +61,9 @@ func (n *Node) beginRecoveryEpoch(fence *statepb.RecoveryFence, done func()) err
 	}
 	n.shared.Logger.Warn("an operator recovers lost shards", "epoch", fence.Epoch)
 	clear(n.rebuilds.failures)
+	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		batch.EditIdentity(func(identity *statepb.Identity) { identity.FencedDiskEpoch = identity.DiskEpoch })
+	})
 	n.extendFence(fence, func() {
 		n.shared.Runtime.HitFailpoint("recover.fence.after")
 		done()

@@ -166,6 +166,7 @@ func (n *Node) Start() (err error) {
 	n.schedulePositionSave()
 	n.repeatTask(machineCheckInterval, func() { n.options.checkMachine() })
 	n.repeatTask(firstNodePingInterval, n.pingFirstNode)
+	n.repeatTask(absentNodePingInterval, n.pingAbsentNodes)
 	(&healthSampler{node: n}).scheduleReading()
 	return nil
 }

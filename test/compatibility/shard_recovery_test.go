@@ -24,7 +24,7 @@ func TestRetiredNodesOfPreviousReleaseFormNoMajority(t *testing.T) {
 	for _, node := range retired {
 		node.Stop(os.Kill)
 	}
-	runOn(survivor, "shard", "recover", "--all", "--accept-data-loss").RequireSuccess(t)
+	runOn(survivor, "shard", "recover", "--all", "--accept-data-loss", "--lost-nodes", "2,3").RequireSuccess(t)
 	runOn(survivor, "put", "seat", "sold").RequireSuccess(t)
 	survivor.WaitForLog("upgrading the cluster")
 

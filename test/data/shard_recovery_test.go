@@ -27,7 +27,8 @@ func prepareShardLoss(t *testing.T, lostKey string) (*localcluster.Cluster, func
 	}, harness.Timeout, 100*time.Millisecond)
 	return cluster, func() {
 		require.NoError(t, cluster.Kill(index))
-		harness.RunOn(t, cluster, "shard", "recover", shardID, "--accept-data-loss", "--allow-empty").RequireSuccess(t)
+		harness.RunOn(t, cluster, "shard", "recover", shardID, "--accept-data-loss", "--allow-empty",
+			"--lost-nodes", fmt.Sprint(cluster.NodeID(index))).RequireSuccess(t)
 	}
 }
 

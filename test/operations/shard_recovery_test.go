@@ -1,16 +1,20 @@
 package operations_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
@@ -36,8 +40,11 @@ func TestRecoverClusterFromItsLastNode(t *testing.T) {
 	plan := cluster.mustRun("shard", "recover", "2", "--dry-run")
 	require.Regexp(t, fmt.Sprintf(`2 +- +\["", "m"\) +node %d at index \d+ +writes after \d{4}-`, cluster.NodeID(0)), plan)
 	require.Contains(t, plan, "Other shards without a majority, which --all includes: 3.")
-	require.Contains(t, cluster.mustRun("shard", "recover", "2", "--accept-data-loss"), "Recovered shards: 2.")
-	require.Contains(t, cluster.mustRun("shard", "recover", "2", "--accept-data-loss"), "nothing to recover")
+	lostIDs := fmt.Sprint(cluster.NodeID(1), ",", cluster.NodeID(2))
+	require.Contains(t, plan, "--lost-nodes "+lostIDs)
+	cluster.run("shard", "recover", "2", "--accept-data-loss").RequireFailure(t, 5, "--lost-nodes "+lostIDs)
+	require.Contains(t, cluster.mustRun("shard", "recover", "2", "--accept-data-loss", "--lost-nodes", lostIDs), "Recovered shards: 2.")
+	require.Contains(t, cluster.mustRun("shard", "recover", "2", "--accept-data-loss", "--lost-nodes", lostIDs), "nothing to recover")
 	require.Contains(t, cluster.mustRun("shard", "recover", "3", "--accept-data-loss"), "Recovered shards: 1.")
 	load.waitForProgress()
 
@@ -59,12 +66,45 @@ func TestRetiredMajorityServesNothingWhileNoLiveNodeAnswers(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{})
 	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
-	cluster.mustRun("shard", "recover", "--all", "--accept-data-loss")
+	cluster.mustRun("shard", "recover", "--all", "--accept-data-loss", "--lost-nodes", fmt.Sprint(cluster.NodeID(1), ",", cluster.NodeID(2)))
 	require.NoError(t, errors.Join(cluster.RemoveRollbackDetector(1), cluster.RemoveRollbackDetector(2))) // As after a power-off.
 	require.NoError(t, errors.Join(cluster.Kill(0), cluster.Restart(ctx, 1), cluster.Restart(ctx, 2)))
 	require.NotZero(t, cluster.run("put", "seat", "sold").ExitCode, "the retired nodes acknowledged a put")
 	status := cluster.runOnNode(1, "node", "status", fmt.Sprint(cluster.NodeID(1)))
 	require.Contains(t, status.Stdout, "nodes ["+fmt.Sprint(cluster.NodeID(0))+"] have not answered")
+}
+
+// Nodes that were only killed serve again while they reach no other, so only the client's knowledge stops them.
+func TestRetiredMajorityRefusesClientThatKnowsOfTheRecovery(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{SplitKeys: [][]byte{[]byte("m")}})
+	store, err := client.New(ctx, client.Config{Endpoints: cluster.Endpoints()})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Put(ctx, "a", []byte("old"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
+	cluster.mustRun("shard", "recover", "--all", "--accept-data-loss", "--lost-nodes", fmt.Sprint(cluster.NodeID(1), ",", cluster.NodeID(2)))
+	_, err = store.Put(ctx, "a", []byte("new"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(cluster.Kill(0), cluster.Restart(ctx, 1), cluster.Restart(ctx, 2)))
+	waitUntil(t, "the retired nodes serve a new client", func() bool { return cluster.run("get", "a").Stdout == "old\n" })
+
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() {
+		_, err := store.Get(ctx, "a")
+		assert.Error(t, err, "get")
+	})
+	group.Go(func() {
+		_, err := store.Txn(ctx, []client.Op{client.OpPut("z", nil), client.OpGet("a")})
+		assert.Error(t, err, "transaction")
+	})
+	for _, err := range store.Watch(ctx, "a", "b", client.WatchOptions{IncludeExisting: true}) {
+		assert.Error(t, err, "watch")
+	}
+	group.Wait()
 }
 
 func TestRecoverDozensOfShardsAtOnce(t *testing.T) {
@@ -81,7 +121,8 @@ func TestRecoverDozensOfShardsAtOnce(t *testing.T) {
 	require.NoError(t, cluster.Kill(cluster.FindIndex(members[1].NodeID())))
 
 	start := time.Now()
-	report := decode(t, &pb.RecoverShardsResponse{}, cluster.run("shard", "recover", "--all", "--accept-data-loss", "-o", "json"))
+	report := decode(t, &pb.RecoverShardsResponse{}, cluster.run("shard", "recover", "--all", "--accept-data-loss", "-o", "json",
+		"--lost-nodes", fmt.Sprint(members[0].NodeId, ",", members[1].NodeId)))
 	cluster.requireSeats(seats)
 	t.Logf("%d of %d shards were recovered, and all were read, in %v", len(report.Shards), shardCount, time.Since(start))
 	require.GreaterOrEqual(t, len(report.Shards), 24)

@@ -190,7 +190,9 @@ func TestRecoveryIsRefusedUnlessNodesAreLost(t *testing.T) {
 			return system.FindReplicaOnNode(m.ID) == nil && s.FindRoute(leftKey).Shard.FindReplicaOnNode(m.ID) == nil
 		})]
 		s.loseMachines(s.leader, bystander)
-		s.requireRefusedRecovery(s.follower, request, codes.FailedPrecondition, "do not answer either")
+		for _, request.LostNodeIds = range [][]uint64{{}, listNodeIDs(s.other, s.leader)} {
+			s.requireRefusedRecovery(s.follower, request, codes.FailedPrecondition, "are not in --lost-nodes")
+		}
 		request.LostNodeIds = listNodeIDs(s.other, s.leader, bystander, s.follower)
 		s.requireRefusedRecovery(s.follower, request, codes.FailedPrecondition, "is not lost: it answers")
 
@@ -493,13 +495,38 @@ func TestRecoveredSystemShardReusesNoID(t *testing.T) {
 }
 
 func TestRecoveredShardRestartsAlthoughJoinAddressesAreRetired(t *testing.T) {
+	runScenarios(t, nameVariants("restarted", "rebooted"), func(s *scenario, variant string) {
+		s.loseMachines(s.other, s.leader)
+		shardID := findRecovery(s.recoverShards(s.follower, newRecoveryOfAll()), leftKey).NewShardId
+		s.RunFor(time.Second)
+		if s.follower.Kill(); variant == "rebooted" {
+			reboot(s.follower)
+		}
+		s.follower.JoinAddresses = []string{s.other.Name, s.leader.Name}
+		if s.follower.Start(); variant == "rebooted" {
+			s.RunFor(5 * time.Second)
+			s.Contains(s.findUnavailableReason(s.follower, shardID), "run 'splitkv node confirm-disk'")
+			s.follower.confirmMembership()
+		}
+		s.put(leftKey, "1")
+	})
+}
+
+func TestOldCopyOfSurvivorWaitsForReplacementsAtRetiredAddresses(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.loseMachines(s.other, s.leader)
 		s.recoverShards(s.follower, newRecoveryOfAll())
 		s.RunFor(time.Second)
-		reboot(s.follower)
+		oldDisk := s.follower.Disk.Clone()
+		s.startAll()
+		s.WaitUntil("the shard is repaired", func() bool { return len(s.FindRoute(leftKey).Shard.Replicas) == 3 })
+		s.waitUntilHealthy()
+		s.put(leftKey, "sold")
+		s.rebootAll()
+		s.follower.RestoreDisk(oldDisk)
 		s.follower.JoinAddresses = []string{s.other.Name, s.leader.Name}
 		s.follower.Start()
-		s.put(leftKey, "1")
+		s.RunFor(5 * time.Second)
+		s.NotEqual(pb.Outcome_OUTCOME_APPLIED, s.sendUnrecorded(s.follower, NewGet(leftKey)).GetOutcome())
 	})
 }

@@ -127,6 +127,24 @@ func TestRetiredNodesThatNeverStoppedRefuseClientWithRecoveredRoute(t *testing.T
 	})
 }
 
+func TestOnlyRetiredNodesLackTheRecoveryEpoch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.recoverWithout([]*Machine{s.leader, s.other}, newRecoveryOfAll())
+		joined := s.AddMachine()
+		s.Network.Isolate(s.leader)
+		s.Network.Isolate(s.other)
+		joined.Start()
+		s.RunFor(5 * time.Second)
+		s.Network.Isolate(joined)
+		joined.Kill()
+		joined.Start()
+		s.WaitUntil("the node has started", joined.IsRunning)
+		for m, expected := range map[*Machine]uint64{s.follower: 1, joined: 1, s.leader: 0, s.other: 0} {
+			s.Equal(expected, m.Node().GetRecoveryEpoch(), m.Name)
+		}
+	})
+}
+
 func TestClusterRestartsWithoutOneOfThreeNodes(t *testing.T) {
 	runScenarios(t, nameVariants("marked as dead", "just failed", "resumed"), func(s *scenario, variant string) {
 		if s.other.Kill(); variant == "marked as dead" {

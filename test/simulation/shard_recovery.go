@@ -20,8 +20,18 @@ type RecoveryNetwork struct {
 	process *incarnation
 }
 
-// RecoverShards runs the cluster until the recovery has ended.
+// RecoverShards runs the cluster until the recovery has ended. If request has nil
+// LostNodeIds, it takes those of a dry run, as the manual tells an operator to.
 func (r RecoveryNetwork) RecoverShards(request *pb.RecoverShardsRequest) (*pb.RecoverShardsResponse, error) {
+	if request.LostNodeIds == nil && !request.DryRun {
+		request = request.CloneVT()
+		request.DryRun = true
+		planned, err := RecoveryNetwork{Coordinator: r.Coordinator}.RecoverShards(request)
+		if err != nil {
+			return planned, err
+		}
+		request.DryRun, request.LostNodeIds = false, planned.LostNodeIds
+	}
 	m := r.Coordinator
 	r.process, m.cluster.hasRecoveredShards = m.running, m.cluster.hasRecoveredShards || !request.DryRun
 	response, err := shardrecovery.RecoverShards(shardrecovery.Options{

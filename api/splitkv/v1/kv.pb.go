@@ -3948,7 +3948,10 @@ type RequestBatch struct {
 	// point in time then never holds one of the stream's later writes without those that had been answered.
 	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
 	// Optional: the client's callers wait for each response before their next request, so the node should read its next batch at once.
-	IsBlocking    bool `protobuf:"varint,260,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	IsBlocking bool `protobuf:"varint,260,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	// Optional: the highest generation among the caller's routes, divided by 1,000,000. It holds for the stream's later
+	// requests too. A node that knows of no such `shard recover` refuses them as unavailable, because it may be retired.
+	RecoveryEpoch uint64 `protobuf:"varint,230,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4009,6 +4012,13 @@ func (x *RequestBatch) GetIsBlocking() bool {
 		return x.IsBlocking
 	}
 	return false
+}
+
+func (x *RequestBatch) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
 }
 
 type ResponseBatch struct {
@@ -4828,13 +4838,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x05Relay\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\rR\x06weight\"\xc0\x01\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\"\xe8\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x12-\n" +
 	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\x12 \n" +
 	"\vis_blocking\x18\x84\x02 \x01(\bR\n" +
-	"isBlocking\"\xd4\x02\n" +
+	"isBlocking\x12&\n" +
+	"\x0erecovery_epoch\x18\xe6\x01 \x01(\x04R\rrecoveryEpoch\"\xd4\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +

@@ -1246,6 +1246,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.ClusterTimeMicros = m.ClusterTimeMicros
 	r.HybridTimeMicros = m.HybridTimeMicros
 	r.IsBlocking = m.IsBlocking
+	r.RecoveryEpoch = m.RecoveryEpoch
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -3045,6 +3046,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.HybridTimeMicros != that.HybridTimeMicros {
+		return false
+	}
+	if this.RecoveryEpoch != that.RecoveryEpoch {
 		return false
 	}
 	if this.IsBlocking != that.IsBlocking {
@@ -6441,6 +6445,13 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.RecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HybridTimeMicros != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HybridTimeMicros))
@@ -8117,6 +8128,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	}
 	if m.HybridTimeMicros != 0 {
 		n += 10
+	}
+	if m.RecoveryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
 	}
 	if m.IsBlocking {
 		n += 3
@@ -16605,6 +16619,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBlocking", wireType)
@@ -25817,6 +25850,25 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HybridTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBlocking", wireType)

@@ -29,12 +29,15 @@ type RecoverShardsRequest struct {
 	// Changes nothing. Otherwise accept_data_loss is required.
 	DryRun         bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	AcceptDataLoss bool `protobuf:"varint,4,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	// The nodes that may be silent. The default is the members of the recovered shards.
+	// The nodes to retire. Without dry_run, it must list every node that does not answer; a dry run returns them.
 	LostNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// Creates an empty shard for a range of which no replica survives.
-	AllowEmpty    bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// The advertised address of each member that answers the caller, by node ID. The node
+	// that gets the request may have been down for long, and know none of them.
+	LiveNodeAddresses map[uint64]string `protobuf:"bytes,230,rep,name=live_node_addresses,json=liveNodeAddresses,proto3" json:"live_node_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverShardsRequest) Reset() {
@@ -107,6 +110,13 @@ func (x *RecoverShardsRequest) GetAllowEmpty() bool {
 		return x.AllowEmpty
 	}
 	return false
+}
+
+func (x *RecoverShardsRequest) GetLiveNodeAddresses() map[uint64]string {
+	if x != nil {
+		return x.LiveNodeAddresses
+	}
+	return nil
 }
 
 type RecoverShardsResponse struct {
@@ -502,7 +512,7 @@ var File_api_splitkv_v1_recovery_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/splitkv/v1/recovery.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xcd\x01\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xfd\x02\n" +
 	"\x14RecoverShardsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x17\n" +
@@ -510,7 +520,11 @@ const file_api_splitkv_v1_recovery_proto_rawDesc = "" +
 	"\x10accept_data_loss\x18\x04 \x01(\bR\x0eacceptDataLoss\x12\"\n" +
 	"\rlost_node_ids\x18\x05 \x03(\x04R\vlostNodeIds\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
-	"allowEmpty\"\x92\x02\n" +
+	"allowEmpty\x12h\n" +
+	"\x13live_node_addresses\x18\xe6\x01 \x03(\v27.splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntryR\x11liveNodeAddresses\x1aD\n" +
+	"\x16LiveNodeAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
 	"\x15RecoverShardsResponse\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x04R\vlostNodeIds\x121\n" +
 	"\x06shards\x18\x02 \x03(\v2\x19.splitkv.v1.ShardRecoveryR\x06shards\x12D\n" +
@@ -555,7 +569,7 @@ func file_api_splitkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_splitkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_splitkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_splitkv_v1_recovery_proto_goTypes = []any{
 	(*RecoverShardsRequest)(nil),  // 0: splitkv.v1.RecoverShardsRequest
 	(*RecoverShardsResponse)(nil), // 1: splitkv.v1.RecoverShardsResponse
@@ -563,21 +577,23 @@ var file_api_splitkv_v1_recovery_proto_goTypes = []any{
 	(*SurvivingReplica)(nil),      // 3: splitkv.v1.SurvivingReplica
 	(*UncertainTransaction)(nil),  // 4: splitkv.v1.UncertainTransaction
 	(*DiscardedWrite)(nil),        // 5: splitkv.v1.DiscardedWrite
-	(*Shard)(nil),                 // 6: splitkv.v1.Shard
-	(Mutation_Kind)(0),            // 7: splitkv.v1.Mutation.Kind
+	nil,                           // 6: splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntry
+	(*Shard)(nil),                 // 7: splitkv.v1.Shard
+	(Mutation_Kind)(0),            // 8: splitkv.v1.Mutation.Kind
 }
 var file_api_splitkv_v1_recovery_proto_depIdxs = []int32{
-	2, // 0: splitkv.v1.RecoverShardsResponse.shards:type_name -> splitkv.v1.ShardRecovery
-	4, // 1: splitkv.v1.RecoverShardsResponse.transactions:type_name -> splitkv.v1.UncertainTransaction
-	6, // 2: splitkv.v1.ShardRecovery.shard:type_name -> splitkv.v1.Shard
-	3, // 3: splitkv.v1.ShardRecovery.survivors:type_name -> splitkv.v1.SurvivingReplica
-	5, // 4: splitkv.v1.UncertainTransaction.discarded_writes:type_name -> splitkv.v1.DiscardedWrite
-	7, // 5: splitkv.v1.DiscardedWrite.kind:type_name -> splitkv.v1.Mutation.Kind
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 0: splitkv.v1.RecoverShardsRequest.live_node_addresses:type_name -> splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntry
+	2, // 1: splitkv.v1.RecoverShardsResponse.shards:type_name -> splitkv.v1.ShardRecovery
+	4, // 2: splitkv.v1.RecoverShardsResponse.transactions:type_name -> splitkv.v1.UncertainTransaction
+	7, // 3: splitkv.v1.ShardRecovery.shard:type_name -> splitkv.v1.Shard
+	3, // 4: splitkv.v1.ShardRecovery.survivors:type_name -> splitkv.v1.SurvivingReplica
+	5, // 5: splitkv.v1.UncertainTransaction.discarded_writes:type_name -> splitkv.v1.DiscardedWrite
+	8, // 6: splitkv.v1.DiscardedWrite.kind:type_name -> splitkv.v1.Mutation.Kind
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_recovery_proto_init() }
@@ -592,7 +608,7 @@ func file_api_splitkv_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_recovery_proto_rawDesc), len(file_api_splitkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

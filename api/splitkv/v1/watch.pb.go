@@ -295,8 +295,10 @@ type WatchCommand struct {
 	Open    *WatchRequest `protobuf:"bytes,2,opt,name=open,proto3" json:"open,omitempty"`
 	// The cost of a WatchUpdate that the caller has processed.
 	AcknowledgedCost uint32 `protobuf:"varint,3,opt,name=acknowledged_cost,json=acknowledgedCost,proto3" json:"acknowledged_cost,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional, with open: as in RequestBatch.
+	RecoveryEpoch uint64 `protobuf:"varint,230,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchCommand) Reset() {
@@ -346,6 +348,13 @@ func (x *WatchCommand) GetOpen() *WatchRequest {
 func (x *WatchCommand) GetAcknowledgedCost() uint32 {
 	if x != nil {
 		return x.AcknowledgedCost
+	}
+	return 0
+}
+
+func (x *WatchCommand) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
 	}
 	return 0
 }
@@ -501,11 +510,12 @@ const file_api_splitkv_v1_watch_proto_rawDesc = "" +
 	"\bKIND_PUT\x10\x02\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x03\x12\x0f\n" +
 	"\vKIND_EXPIRE\x10\x04\x12\x16\n" +
-	"\x11KIND_DELETE_RANGE\x10\xb4\x01\"\x84\x01\n" +
+	"\x11KIND_DELETE_RANGE\x10\xb4\x01\"\xac\x01\n" +
 	"\fWatchCommand\x12\x19\n" +
 	"\bwatch_id\x18\x01 \x01(\x04R\awatchId\x12,\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.splitkv.v1.WatchRequestR\x04open\x12+\n" +
-	"\x11acknowledged_cost\x18\x03 \x01(\rR\x10acknowledgedCost\"?\n" +
+	"\x11acknowledged_cost\x18\x03 \x01(\rR\x10acknowledgedCost\x12&\n" +
+	"\x0erecovery_epoch\x18\xe6\x01 \x01(\x04R\rrecoveryEpoch\"?\n" +
 	"\n" +
 	"WatchBatch\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.splitkv.v1.WatchUpdateR\aupdates\"\x9c\x01\n" +

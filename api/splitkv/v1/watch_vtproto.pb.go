@@ -113,6 +113,7 @@ func (m *WatchCommand) CloneVT() *WatchCommand {
 	r.WatchId = m.WatchId
 	r.Open = m.Open.CloneVT()
 	r.AcknowledgedCost = m.AcknowledgedCost
+	r.RecoveryEpoch = m.RecoveryEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -280,6 +281,9 @@ func (this *WatchCommand) EqualVT(that *WatchCommand) bool {
 		return false
 	}
 	if this.AcknowledgedCost != that.AcknowledgedCost {
+		return false
+	}
+	if this.RecoveryEpoch != that.RecoveryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -574,6 +578,13 @@ func (m *WatchCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AcknowledgedCost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgedCost))
 		i--
@@ -791,6 +802,9 @@ func (m *WatchCommand) SizeVT() (n int) {
 	}
 	if m.AcknowledgedCost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcknowledgedCost))
+	}
+	if m.RecoveryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1409,6 +1423,25 @@ func (m *WatchCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcknowledgedCost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2249,6 +2282,25 @@ func (m *WatchCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcknowledgedCost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

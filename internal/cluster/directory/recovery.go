@@ -63,6 +63,26 @@ func (s *Service) ListPresumedLiveNodes() []ids.NodeID {
 	})
 }
 
+// ListAbsentNodes returns, in order, the nodes that the registry marks as dead, and with includesRemoved
+// those that it marks as removed. It omits the retired ones, and those whose address another node has.
+func (s *Service) ListAbsentNodes(includesRemoved bool) (nodeIDs []ids.NodeID) {
+	b := &s.cache.addresses
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	lastIDs := map[string]ids.NodeID{}
+	for id, entry := range b.nodes {
+		lastIDs[entry.Node.Address] = max(lastIDs[entry.Node.Address], id)
+	}
+	for _, id := range slices.Sorted(maps.Values(lastIDs)) {
+		entry := b.nodes[id]
+		isRemoved := entry.Node.State == pb.Node_STATE_REMOVED
+		if !entry.IsRetired && (isRemoved && includesRemoved || !isRemoved && entry.IsDead) {
+			nodeIDs = append(nodeIDs, id)
+		}
+	}
+	return nodeIDs
+}
+
 // RetireNodes removes nodes permanently, and allocates an ID for the replacement of each lost shard.
 func (s *Service) RetireNodes(request *directorypb.RetireNodes, done func(firstID ids.ShardID, err error)) {
 	call := &directorypb.Call{Request: &directorypb.Call_RetireNodes{RetireNodes: request}}

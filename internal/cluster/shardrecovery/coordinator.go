@@ -17,6 +17,7 @@
 package shardrecovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -116,7 +117,7 @@ func (c *coordinator) preparePlan() (*plan, error) {
 		if len(p.Shards) == 0 {
 			return p, nil
 		}
-		if err := p.checkLostNodes(c.request.LostNodeIds); err != nil {
+		if err := cmp.Or(c.view.checkSurveyedNodes(), p.checkLostNodes(c.request)); err != nil {
 			return nil, err
 		}
 		previous := survey
@@ -160,9 +161,9 @@ func (c *coordinator) fenceShards(prepared *plan) (*plan, error) {
 	}
 }
 
-// surveyNodes replaces the view. It asks the coordinator's node, and then each node that any answer names.
+// surveyNodes replaces the view. It asks the coordinator's node, and then each node that the request or any answer names.
 func (c *coordinator) surveyNodes(request *recoverypb.SurveyRequest) error {
-	c.view = newClusterView(c.Self)
+	c.view = newClusterView(c.Self, c.request.LiveNodeAddresses)
 	for nodeIDs := []ids.NodeID{ids.NodeID(c.Self.Id)}; len(nodeIDs) > 0; {
 		request = request.CloneVT()
 		request.FeedRevision = c.view.feedRevision

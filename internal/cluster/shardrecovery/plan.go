@@ -2,8 +2,10 @@ package shardrecovery
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -102,27 +104,30 @@ func (p *plan) newSurveyRequest() *recoverypb.SurveyRequest {
 	return &recoverypb.SurveyRequest{LostShards: p.listLostShards(), MaxStartTimeMicros: int64(cmp.Or(limit, math.MaxInt64))}
 }
 
-// checkLostNodes refuses a silent node that the operator has not given up: it may hold a newer shard, and would miss the fence.
-func (p *plan) checkLostNodes(declaredIDs []uint64) error {
-	for _, id := range declaredIDs {
+// checkLostNodes requires the operator to name each silent node. No silence tells a lost node from one that reboots or is paused.
+func (p *plan) checkLostNodes(request *pb.RecoverShardsRequest) error {
+	for _, id := range request.LostNodeIds {
 		switch nodeID := ids.NodeID(id); {
 		case p.view.surveys[nodeID] != nil:
 			return newRefusal("node %d is not lost: it answers at %s", id, p.view.getAddress(nodeID))
 		case !slices.Contains(p.LostNodeIds, id) && !p.view.fence.ExcludesNode(nodeID) && !p.view.isRemoved(nodeID):
-			return newRefusal("--lost-nodes lists node %d, which does not exist", id)
+			return newRefusal("--lost-nodes lists node %d, which no node that answers knows; add the other nodes to --endpoints", id)
 		}
 	}
-	if len(declaredIDs) == 0 {
-		declaredIDs = p.listAbsentMembers()
+	var undeclaredIDs []uint64
+	for _, id := range p.LostNodeIds {
+		if address, isLive := request.LiveNodeAddresses[id]; isLive {
+			return newRefusal("node %d answers this command, but the recovery cannot reach it at %s; power it off, or repair the network", id, address)
+		}
+		if !slices.Contains(request.LostNodeIds, id) {
+			undeclaredIDs = append(undeclaredIDs, id)
+		}
 	}
-	others := slices.DeleteFunc(slices.Clone(p.LostNodeIds), func(id uint64) bool {
-		return slices.Contains(declaredIDs, id) || p.view.isRemoved(ids.NodeID(id))
-	})
-	if len(others) > 0 {
-		return newRefusal("nodes %v do not answer either, and may know of newer shards; start them, "+
-			"or if all of nodes %v are permanently lost, list them in --lost-nodes", others, p.LostNodeIds)
+	if len(undeclaredIDs) == 0 || request.DryRun && len(request.LostNodeIds) == 0 {
+		return nil
 	}
-	return nil
+	return newRefusal("nodes %v do not answer, and are not in --lost-nodes; start them, or if they are permanently lost and powered off, pass --lost-nodes %s",
+		undeclaredIDs, strings.ReplaceAll(strings.Trim(fmt.Sprint(p.LostNodeIds), "[]"), " ", ","))
 }
 
 // checkSilence refuses a lost node that only the coordinator cannot reach.

@@ -36,11 +36,16 @@ type clusterView struct {
 	learnedAddresses map[ids.NodeID]string
 }
 
-func newClusterView(self *pb.Node) *clusterView {
-	return &clusterView{
+func newClusterView(self *pb.Node, liveAddresses map[uint64]string) *clusterView {
+	v := &clusterView{
 		surveys: map[ids.NodeID]*recoverypb.Survey{}, byShard: map[ids.ShardID][]*recoverypb.ReplicaState{}, routes: routing.NewTable(),
-		registry: map[ids.NodeID]*directorypb.Entry{}, learnedAddresses: map[ids.NodeID]string{ids.NodeID(self.Id): self.Address},
+		registry: map[ids.NodeID]*directorypb.Entry{}, learnedAddresses: map[ids.NodeID]string{},
 	}
+	for id, address := range liveAddresses {
+		v.learnedAddresses[ids.NodeID(id)] = address
+	}
+	v.learnedAddresses[ids.NodeID(self.Id)] = self.Address
+	return v
 }
 
 func (v *clusterView) addSurvey(survey *recoverypb.Survey) {
@@ -85,6 +90,17 @@ func (v *clusterView) isRemoved(id ids.NodeID) bool {
 }
 
 func (v *clusterView) listLiveNodes() []ids.NodeID { return slices.Sorted(maps.Keys(v.surveys)) }
+
+// checkSurveyedNodes refuses a node that has left the cluster and does not know it. Its replicas would count as survivors.
+func (v *clusterView) checkSurveyedNodes() error {
+	for _, id := range v.listLiveNodes() {
+		isMember := func(owner *pb.Shard) bool { return owner.FindReplicaOnNode(id) != nil }
+		if v.fence.ExcludesNode(id) || v.isRemoved(id) && !slices.ContainsFunc(v.listOwners(), isMember) {
+			return newRefusal("node %d at %s has been removed from the cluster, and its data is out of date; stop it, and repeat the command", id, v.getAddress(id))
+		}
+	}
+	return nil
+}
 
 // listUnsurveyedNodes returns, in order, the known nodes without a survey. It omits the retired ones, and the removed ones that no shard lists.
 func (v *clusterView) listUnsurveyedNodes() []ids.NodeID {

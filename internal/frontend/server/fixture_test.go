@@ -74,6 +74,8 @@ var idleMeter = fanin.NewMeter(fanin.Config{}, 1, nil)
 
 func (n *fakeNode) FanIn() *fanin.Meter { return idleMeter }
 
+func (n *fakeNode) GetRecoveryEpoch() uint64 { return n.routes.GetRecoveryEpoch() }
+
 func (*fakeNode) GetHybridTime() ids.Timestamp { return 0 }
 
 func (*fakeNode) ObserveClientTime(ids.Timestamp) {}

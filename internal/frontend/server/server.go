@@ -63,6 +63,7 @@ type Node interface {
 	ReadClusterTime() (now ids.Timestamp, isConfirmed bool)
 	GetHybridTime() ids.Timestamp
 	ObserveClientTime(ids.Timestamp)
+	GetRecoveryEpoch() uint64
 }
 
 // Peers serves connections from other nodes.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type stream struct {
 	requests batchDecoder
 	// reservedBytes are charged for the part that the reader is decoding.
 	reservedBytes int
+	// recoveryEpoch is the highest that the caller has sent.
+	recoveryEpoch uint64
 	// isSending lasts from a batch's Send until markSent.
 	isSending bool
 }
@@ -100,6 +103,7 @@ func (s *stream) admitRequests(execute executeFunc) error {
 		s.server.counters.transits.Observe(transit, s.requests.Len()+len(s.requests.refusals))
 	}
 	s.node.ObserveClientTime(ids.Timestamp(s.requests.otherFields.HybridTimeMicros))
+	s.recoveryEpoch = max(s.recoveryEpoch, s.requests.otherFields.RecoveryEpoch)
 	if len(s.requests.refusals) > 0 {
 		s.window.refuseRequests(s.requests.refusals, s.requests.lastRefused)
 	}
@@ -113,6 +117,8 @@ func (s *stream) admitRequests(execute executeFunc) error {
 	}
 	if s.server.draining.Err() != nil {
 		rejectRequests(&requests, admitted, func(bool) *pb.Failure { return nodeStopping })
+	} else if failure := checkRecoveryEpoch(s.node, s.recoveryEpoch); failure != nil {
+		rejectRequests(&requests, admitted, func(bool) *pb.Failure { return failure })
 	} else if s.caller.identity.Role < security.RoleReadWrite {
 		rejectRequests(&requests, admitted, func(isWrite bool) *pb.Failure {
 			if !isWrite {
@@ -132,6 +138,16 @@ func (s *stream) admitRequests(execute executeFunc) error {
 }
 
 var nodeStopping = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "node is stopping"}
+
+// checkRecoveryEpoch refuses a caller that knows of a later recovery than node. Retired nodes that were only cut off
+// can still form a majority. The node keeps nothing of callerEpoch, so a wrong one harms only its sender.
+func checkRecoveryEpoch(node Node, callerEpoch uint64) *pb.Failure {
+	if callerEpoch == 0 || callerEpoch <= node.GetRecoveryEpoch() {
+		return nil
+	}
+	return &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: fmt.Sprintf(
+		"the node does not know of recovery epoch %d, so 'splitkv shard recover' may have retired it", callerEpoch)}
+}
 
 // rejectRequests answers and removes the requests for which getFailure does not return nil.
 func rejectRequests(requests *kv.RequestBatch, responder Responder, getFailure func(isWrite bool) *pb.Failure) {

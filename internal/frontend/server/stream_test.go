@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -224,4 +225,18 @@ func TestUnavailableUntilStart(t *testing.T) {
 	server.Start(newFakeNode())
 	_, err = kv.Get(t.Context(), &pb.GetRequest{Key: []byte("key")})
 	require.NoError(t, err)
+}
+
+func TestStreamRefusesCallerThatKnowsOfLaterRecovery(t *testing.T) {
+	runOnEachStream(t, func(t *testing.T, node *fakeNode, _ *testServer, stream testStream) {
+		require.NoError(t, stream.Send(&pb.RequestBatch{RecoveryEpoch: 1, Requests: []*pb.Request{newGet(1, "key")}}))
+		sendRequests(t, stream, newPut(2, nil))
+		for _, response := range receiveResponses(t, stream, 2) {
+			require.Equal(t, pb.Outcome_OUTCOME_REJECTED, response.Outcome)
+			require.Equal(t, pb.Failure_REASON_UNAVAILABLE, response.Failure.Reason)
+		}
+		node.routes.Update(&pb.Route{Shard: &pb.Shard{Id: 100, Generation: ids.RecoveryEpochStride}})
+		sendRequests(t, stream, newGet(3, "key"))
+		require.Len(t, receiveResponses(t, stream, 1)[3].Records, 1)
+	})
 }

@@ -82,7 +82,7 @@ func (m *watchMultiplexer) applyCommand(command *pb.WatchCommand) error {
 	case command.Open != nil && isOpen:
 		return status.Errorf(codes.InvalidArgument, "watch_id %d is in use", command.WatchId)
 	case command.Open != nil:
-		if err := m.openWatch(command.WatchId, command.Open.CloneVT()); err != nil { // The copy does not retain the command.
+		if err := m.openWatch(command.WatchId, command.Open.CloneVT(), command.RecoveryEpoch); err != nil { // The copy does not retain the command.
 			return m.conn.Send(newWatchBatch(watch.Update{WatchID: command.WatchId, Err: err}))
 		}
 	case isOpen && command.AcknowledgedCost > 0:
@@ -93,7 +93,14 @@ func (m *watchMultiplexer) applyCommand(command *pb.WatchCommand) error {
 	return nil
 }
 
-func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest) error {
+func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest, recoveryEpoch uint64) error {
+	node, err := m.server.getNode()
+	if err != nil {
+		return err
+	}
+	if failure := checkRecoveryEpoch(node, recoveryEpoch); failure != nil {
+		return status.Error(codes.Unavailable, failure.Message)
+	}
 	watcher, err := m.server.openWatch(m.conn.caller, request)
 	if err != nil {
 		return err

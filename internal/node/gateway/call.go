@@ -213,7 +213,7 @@ func (c *call) findRoute() *pb.Route {
 		return c.gateway.Routes.Get(ids.SystemShard)
 	}
 	route := c.gateway.Routes.Lookup(c.GetFirstKey())
-	// The client knows that `shard recover` has replaced the shard, whose retired voters may still form a majority.
+	// A client of v0.5.0 sends no recovery_epoch. Only its generation says that `shard recover` has replaced the shard.
 	if known := c.Generation; known != nodeselect.UnknownGeneration && known/ids.RecoveryEpochStride > route.GetShard().GetGeneration()/ids.RecoveryEpochStride {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -140,6 +141,28 @@ func (c *Client) ListShards(ctx context.Context, request *pb.ListShardsRequest, 
 			return listing, nil
 		}
 	}
+}
+
+// ListLiveMembers returns the advertised address of each member of the cluster that answers at an endpoint, by node ID.
+func (c *Client) ListLiveMembers(ctx context.Context) (map[uint64]string, error) {
+	if _, err := c.selectEndpoint(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout)
+	defer cancel()
+	answers := make([]*pb.GetNodeResponse, len(c.endpoints))
+	var group sync.WaitGroup
+	for index, endpoint := range c.endpoints {
+		group.Go(func() { answers[index], _ = getNode(ctx, endpoint) }) // An endpoint that fails is no live member.
+	}
+	group.Wait()
+	addresses := map[uint64]string{}
+	for _, answer := range answers {
+		if node := answer.GetNode(); node.GetId() != 0 && answer.ClusterId == c.pin.GetClusterID() {
+			addresses[node.Id] = node.Address
+		}
+	}
+	return addresses, nil
 }
 
 // NewStream implements grpc.ClientConnInterface.

@@ -34,6 +34,8 @@ const (
 // reads take no lock. Routes passed in and returned must not be modified.
 type Table struct {
 	current atomic.Pointer[index] // a copy-on-write clone of draft
+	// recoveryEpoch rises before a route of that epoch becomes visible.
+	recoveryEpoch atomic.Uint64
 
 	mutex sync.Mutex
 	draft index
@@ -182,9 +184,13 @@ func (t *Table) adoptRoute(route *pb.Route) bool {
 	} else if !t.draft.claimKeys(route) {
 		return false
 	}
+	t.recoveryEpoch.Store(max(t.recoveryEpoch.Load(), route.Shard.Generation/ids.RecoveryEpochStride))
 	t.publishDraft()
 	return true
 }
+
+// GetRecoveryEpoch returns the epoch of the last `shard recover` from which any adopted route descends, or zero.
+func (t *Table) GetRecoveryEpoch() uint64 { return t.recoveryEpoch.Load() }
 
 func (t *Table) publishDraft() {
 	next := &index{segments: t.draft.segments.Clone(), shards: t.draft.shards.Clone()}

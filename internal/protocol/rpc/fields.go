@@ -8,10 +8,11 @@ import (
 
 // Field numbers of RequestBatch, Request, TxnRequest and LoadRequest.
 const (
-	BatchRequestsField    = 1
-	BatchClusterTimeField = 2
-	BatchHybridTimeField  = 160
-	BatchIsBlockingField  = 260
+	BatchRequestsField      = 1
+	BatchClusterTimeField   = 2
+	BatchHybridTimeField    = 160
+	BatchRecoveryEpochField = 230
+	BatchIsBlockingField    = 260
 
 	RequestIDField          = 1
 	RequestTxnField         = 2

@@ -1395,8 +1395,12 @@ type Identity struct {
 	RecoveryFence *RecoveryFence `protobuf:"bytes,150,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// The machine has rebooted, or the disk may be an old copy, and no other node has confirmed this one's membership since.
 	IsUnconfirmedSinceReboot bool `protobuf:"varint,9,opt,name=is_unconfirmed_since_reboot,json=isUnconfirmedSinceReboot,proto3" json:"is_unconfirmed_since_reboot,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The disk_epoch in which the node last took part in a recovery. Earlier releases preserve it as an unknown field.
+	FencedDiskEpoch uint64 `protobuf:"fixed64,230,opt,name=fenced_disk_epoch,json=fencedDiskEpoch,proto3" json:"fenced_disk_epoch,omitempty"`
+	// The disk_epoch in which an operator last confirmed the disk. Earlier releases preserve it as an unknown field.
+	ConfirmedDiskEpoch uint64 `protobuf:"fixed64,231,opt,name=confirmed_disk_epoch,json=confirmedDiskEpoch,proto3" json:"confirmed_disk_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -1504,6 +1508,20 @@ func (x *Identity) GetIsUnconfirmedSinceReboot() bool {
 		return x.IsUnconfirmedSinceReboot
 	}
 	return false
+}
+
+func (x *Identity) GetFencedDiskEpoch() uint64 {
+	if x != nil {
+		return x.FencedDiskEpoch
+	}
+	return 0
+}
+
+func (x *Identity) GetConfirmedDiskEpoch() uint64 {
+	if x != nil {
+		return x.ConfirmedDiskEpoch
+	}
+	return 0
 }
 
 // RecoveryFence holds what the recoveries of lost shards have excluded from the cluster. It only grows.
@@ -1900,7 +1918,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vDAMAGE_ROWS\x10\x03\"O\n" +
 	"\rTombstonePage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
-	"\x06states\x18\xa2\x02 \x01(\fR\x06states\"\x8f\x04\n" +
+	"\x06states\x18\xa2\x02 \x01(\fR\x06states\"\xef\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fdisk_version\x18\x1a \x01(\rR\vdiskVersion\x12\x1d\n" +
@@ -1915,7 +1933,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\x12E\n" +
 	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\x12G\n" +
 	"\x0erecovery_fence\x18\x96\x01 \x01(\v2\x1f.splitkv.state.v1.RecoveryFenceR\rrecoveryFence\x12=\n" +
-	"\x1bis_unconfirmed_since_reboot\x18\t \x01(\bR\x18isUnconfirmedSinceReboot\"\xcf\x01\n" +
+	"\x1bis_unconfirmed_since_reboot\x18\t \x01(\bR\x18isUnconfirmedSinceReboot\x12+\n" +
+	"\x11fenced_disk_epoch\x18\xe6\x01 \x01(\x06R\x0ffencedDiskEpoch\x121\n" +
+	"\x14confirmed_disk_epoch\x18\xe7\x01 \x01(\x06R\x12confirmedDiskEpoch\"\xcf\x01\n" +
 	"\rRecoveryFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10retired_node_ids\x18\x02 \x03(\x04R\x0eretiredNodeIds\x12=\n" +

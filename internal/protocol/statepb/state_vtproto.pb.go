@@ -522,6 +522,8 @@ func (m *Identity) CloneVT() *Identity {
 	r.HighestDiskEpoch = m.HighestDiskEpoch
 	r.RecoveryFence = m.RecoveryFence.CloneVT()
 	r.IsUnconfirmedSinceReboot = m.IsUnconfirmedSinceReboot
+	r.FencedDiskEpoch = m.FencedDiskEpoch
+	r.ConfirmedDiskEpoch = m.ConfirmedDiskEpoch
 	if rhs := m.DirectoryState; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1427,6 +1429,12 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		return false
 	}
 	if !this.RecoveryFence.EqualVT(that.RecoveryFence) {
+		return false
+	}
+	if this.FencedDiskEpoch != that.FencedDiskEpoch {
+		return false
+	}
+	if this.ConfirmedDiskEpoch != that.ConfirmedDiskEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2846,6 +2854,22 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedDiskEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmedDiskEpoch))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb9
+	}
+	if m.FencedDiskEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencedDiskEpoch))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.RecoveryFence != nil {
 		size, err := m.RecoveryFence.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3760,6 +3784,12 @@ func (m *Identity) SizeVT() (n int) {
 	if m.RecoveryFence != nil {
 		l = m.RecoveryFence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FencedDiskEpoch != 0 {
+		n += 10
+	}
+	if m.ConfirmedDiskEpoch != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6945,6 +6975,26 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedDiskEpoch", wireType)
+			}
+			m.FencedDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 231:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedDiskEpoch", wireType)
+			}
+			m.ConfirmedDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10561,6 +10611,26 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedDiskEpoch", wireType)
+			}
+			m.FencedDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 231:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedDiskEpoch", wireType)
+			}
+			m.ConfirmedDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,15 +26,16 @@ func newShardRecoverCommand(options *globalOptions) *cobra.Command {
 		lostNodes []string
 	)
 	command := &cobra.Command{
-		Use:   "recover {SHARD_ID... | --all} {--dry-run | --accept-data-loss}",
+		Use:   "recover {SHARD_ID... | --all} {--dry-run | --accept-data-loss --lost-nodes IDS}",
 		Short: "Rebuild shards that have permanently lost their majority",
 		Long: `Rebuild shards that have permanently lost their majority.
 
 Each is replaced by a new shard with the records of its most advanced surviving
 replica, which may lack acknowledged writes. A lost system shard is always included.
 
-First power the lost nodes off. The command retires them: their data directories
-can never run again. If it is interrupted, repeat it.`,
+First power the lost nodes off, and list the others in --endpoints. The command
+retires the nodes in --lost-nodes: their data directories can never run again.
+It refuses while any other node is silent. If it is interrupted, repeat it.`,
 		PreRunE: func(_ *cobra.Command, arguments []string) (err error) {
 			switch {
 			case request.All == (len(arguments) > 0):
@@ -62,7 +63,7 @@ can never run again. If it is interrupted, repeat it.`,
 	flags.BoolVar(&request.All, "all", false, "recover every shard that has lost its majority")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "only show the lost nodes, the survivors and what may be lost")
 	flags.BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "accept the loss of the writes that no survivor has")
-	flags.StringSliceVar(&lostNodes, "lost-nodes", nil, "IDs of all lost nodes (default: the silent members of the recovered shards)")
+	flags.StringSliceVar(&lostNodes, "lost-nodes", nil, "IDs of the nodes to retire; --accept-data-loss needs all that do not answer")
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "recreate a shard of which no replica survives, without any record")
 	return command
 }
@@ -81,6 +82,10 @@ func parseIDs(name string, texts []string) (parsed []uint64, _ error) {
 // recoverShards returns the report of a dry run if the recovery itself fails,
 // because a repetition does not report on the shards that have been replaced.
 func recoverShards(ctx context.Context, admin *adminclient.Client, request *pb.RecoverShardsRequest) (*pb.RecoverShardsResponse, error) {
+	var err error
+	if request.LiveNodeAddresses, err = admin.ListLiveMembers(ctx); err != nil {
+		return nil, err
+	}
 	dryRun := request.CloneVT()
 	dryRun.DryRun = true
 	planned, err := admin.RecoverShards(ctx, dryRun)
@@ -108,6 +113,9 @@ func printRecovery(output io.Writer, report *pb.RecoverShardsResponse, isDone bo
 		fmt.Fprintln(output, "No selected shard lacks a majority, so there is nothing to recover.")
 	case !isDone:
 		fmt.Fprintf(output, "Shards to recover: %d. Nodes to retire permanently: %s.\n", len(report.Shards), formatIDs(report.LostNodeIds))
+		if len(report.LostNodeIds) > 0 {
+			fmt.Fprintf(output, "If each of them is powered off and will never return, pass --accept-data-loss --lost-nodes %s.\n", formatIDs(report.LostNodeIds))
+		}
 	default:
 		fmt.Fprintf(output, "Recovered shards: %d. Newly retired nodes: %s.\n", len(report.Shards), formatIDs(report.LostNodeIds))
 		fmt.Fprintln(output, "Each new shard has one replica until it is repaired. Replace the lost nodes, and follow that with 'splitkv shard list'.")

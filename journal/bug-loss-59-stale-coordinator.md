@@ -1,0 +1,18 @@
+# LOSS-59: a recovery through a stale node created second owners
+
+**Found by** the model testers `recovery` and `clocks`. A model wrote this fix.
+
+**Symptom.** A node had been down while others joined, and all nodes that it knew were then lost. It answered `shard recover --all` first, and rebuilt every range from its old disk, beside the healthy shards. A seat was held twice.
+
+**Cause.** The survey asked only the nodes that the coordinator's records led to, and nobody contacted the stale node.
+
+**Fix.** There are two ways for it to learn of the others, and both are now used.
+
+- The command identifies every `--endpoints` address, and the survey starts from those members too. A member that answers the command and not the survey refuses the recovery. So does a surveyed node that any answer marks as removed or retired, because its replicas would count as survivors.
+- The system shard's leader pings the dead nodes, four a second. A node that is cut off from the system shard pings the dead and the removed ones. The handshake gives the stale node an address, which the survey follows. The command waits for 3 s of silence after a start, which leaves time for that.
+
+Removed nodes get no ping while the system shard serves, because a cluster should not dial decommissioned addresses for ever.
+
+**What remains.** A node that no endpoint names, and that no other node reaches, has the same disk and messages as the only survivor of its cluster. That includes a removed node beside a healthy system shard. The manual says to keep removed nodes off.
+
+**Tests.** `scenario_stale_coordinator_test.go` has one scenario for each part.

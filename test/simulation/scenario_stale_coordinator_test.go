@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+)
+
+// loseAllThatOtherKnows stops other, moves every replica to three new machines, and powers the two remaining founders off.
+func (s *scenario) loseAllThatOtherKnows() (added []*Machine) {
+	s.other.Kill()
+	for _, from := range []*Machine{s.other, s.follower, s.leader} {
+		m := s.AddMachine()
+		m.Start()
+		s.WaitUntil("the node has joined", m.IsRunning)
+		s.RunFor(time.Second)
+		s.moveReplica(uint64(ids.SystemShard), from, m)
+		s.moveReplica(s.parentID, from, m)
+		added = append(added, m)
+	}
+	s.put(leftKey, "sold")
+	s.loseMachines(s.follower, s.leader)
+	return added
+}
+
+func (s *scenario) requireNothingToRecover(coordinator *Machine, request *pb.RecoverShardsRequest) {
+	report, err := RecoveryNetwork{Coordinator: coordinator}.RecoverShards(request)
+	s.NoError(err)
+	s.Empty(report.Shards)
+}
+
+func TestRecoveryThroughStaleNodeSurveysTheNodesThatAnswerTheCommand(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		added, request := s.loseAllThatOtherKnows(), newRecoveryOfAll()
+		s.Network.Drop(func(p *Packet) bool { return p.To == s.other })
+		s.other.Start()
+		request.LiveNodeAddresses = map[uint64]string{uint64(added[0].ID): added[0].Name}
+		s.requireNothingToRecover(s.other, request)
+
+		s.Network.Block(s.other, added[0])
+		s.requireRefusedRecovery(s.other, request, codes.FailedPrecondition, "answers this command")
+	})
+}
+
+func TestReturningNodeIsContactedAlthoughAllNodesThatItKnewAreLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.loseAllThatOtherKnows()
+		s.RunFor(15 * time.Second) // The registry marks other as dead.
+		s.other.Start()
+		s.requireNothingToRecover(s.other, newRecoveryOfAll())
+	})
+}
+
+func TestRecoveryThroughRemovedNodeIsRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		added := s.loseAllThatOtherKnows()
+		added[0].Call(func(n *node.Node) {
+			request := &pb.SetNodeStateRequest{NodeId: uint64(s.other.ID), State: pb.Node_STATE_REMOVED}
+			n.Directory().SetNodeState(request, func(_ *pb.SetNodeStateResponse, err error) { s.NoError(err) })
+		})
+		s.RunFor(2 * time.Second)
+		s.loseMachines(added[1:]...)
+		s.RunFor(5 * time.Second)
+		s.other.Start()
+		s.requireRefusedRecovery(s.other, newRecoveryOfAll(), codes.FailedPrecondition, "has been removed from the cluster")
+	})
+}
