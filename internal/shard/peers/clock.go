@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -48,4 +49,20 @@ func combineReadings(readings map[ids.NodeID]timeBounds, voterCount int) (_ time
 	slices.Sort(lows)
 	slices.Sort(highs)
 	return timeBounds{lows[len(lows)-1-maxWrongCount], highs[maxWrongCount]}, true
+}
+
+// excludeSlowClocks is combineReadings without the clocks that are clearly behind earliest, a time that had been reached
+// by elapsed even before they were read. Those are wrong, so fewer of the others can be. A fast clock cannot be
+// excluded like that, because a freeze of this node looks the same. ok is false if no clock is slow, or too many are.
+func excludeSlowClocks(readings map[ids.NodeID]timeBounds, voterCount int, earliest ids.Timestamp, elapsed time.Duration) (_ timeBounds, ok bool) {
+	remaining := maps.Clone(readings)
+	maps.DeleteFunc(remaining, func(_ ids.NodeID, reading timeBounds) bool {
+		_, latest := reading.getAt(elapsed)
+		return earliest.Sub(latest) > 2*maxClockOffset
+	})
+	slowCount := len(readings) - len(remaining)
+	if slowCount == 0 || slowCount > voterCount/2 {
+		return timeBounds{}, false
+	}
+	return combineReadings(remaining, voterCount-2*slowCount)
 }

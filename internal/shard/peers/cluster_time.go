@@ -67,7 +67,12 @@ func (t *Tracker) updateClusterTimeLocked(elapsed time.Duration) {
 			if elapsed-set.lastStart >= t.getRoundRetryDelayLocked() {
 				t.startRoundLocked(set, false)
 			}
-			result, ok = set.bounds, set.isKnown(elapsed)
+			// The set's bounds may precede a freeze, so only a round's own result sets the time back.
+			if result, ok = set.bounds, set.isKnown(elapsed); ok && result.low < t.clusterTime.Load().bounds.low {
+				result = set.lastRound.result
+			}
+		} else if ok && result.isWide(elapsed) {
+			result = t.narrowByClusterTime(result, readings, len(set.nodes), elapsed)
 		}
 		if ok && result.isConfirmedAt(elapsed) {
 			results = append(results, result)
@@ -77,6 +82,20 @@ func (t *Tracker) updateClusterTimeLocked(elapsed time.Duration) {
 		slices.SortFunc(results, func(a, b timeBounds) int { return cmp.Or(cmp.Compare(a.low, b.low), cmp.Compare(a.high, b.high)) })
 		t.clusterTime.Store(&clusterTime{results[len(results)/2], elapsed})
 	}
+}
+
+// narrowByClusterTime improves result, which is wide, by the known lower bound. So a slow clock
+// beside a silent voter neither sets the time back, nor lets its confirmation lapse.
+func (t *Tracker) narrowByClusterTime(result timeBounds, readings map[ids.NodeID]timeBounds, voterCount int, elapsed time.Duration) timeBounds {
+	known := t.clusterTime.Load()
+	if known == nil {
+		return result
+	}
+	earliest, _ := known.bounds.getAt(elapsed)
+	if narrowed, ok := excludeSlowClocks(readings, voterCount, earliest, elapsed); ok && !t.contradictsClusterTime(narrowed, elapsed) {
+		result = narrowed
+	}
+	return timeBounds{max(result.low, known.bounds.low), result.high}
 }
 
 // contradictsClusterTime reports whether bounds are further from the known time than correct clocks can be.
@@ -115,13 +134,32 @@ func (t *Tracker) addClusterTime(reply *peerpb.Ping) {
 	}
 }
 
-// adoptClusterTimeLocked takes a reply that was made between the monotonic times sent and received.
-func (t *Tracker) adoptClusterTimeLocked(reply *peerpb.Ping, sent, received time.Duration) {
+// adoptClusterTimeLocked takes p's reply, which was made between the monotonic times sent and received.
+func (t *Tracker) adoptClusterTimeLocked(p *peer, reply *peerpb.Ping, sent, received time.Duration) {
+	if reply.EarliestClusterMicros == 0 {
+		return
+	}
 	bounds := timeBounds{
 		newReading(ids.Timestamp(reply.EarliestClusterMicros), sent, received).low,
 		newReading(ids.Timestamp(reply.LatestClusterMicros), sent, received).high,
 	}
-	if reply.EarliestClusterMicros != 0 && t.needsClusterTime(received) && bounds.isConfirmedAt(received) {
-		t.clusterTime.Store(&clusterTime{bounds, received})
+	if p.clusterTime = bounds; !t.needsClusterTime(received) || !bounds.isConfirmedAt(received) {
+		return
 	}
+	// A peer that was frozen still takes its stale bounds for confirmed, whereas the known lower bound stays true.
+	if known := t.clusterTime.Load(); known != nil && bounds.low < known.bounds.low {
+		if !t.contradictsClusterTime(bounds, received) {
+			bounds.low = known.bounds.low
+		} else if !t.mayBeAheadLocked(known, received) {
+			return
+		}
+	}
+	t.clusterTime.Store(&clusterTime{bounds, received})
+}
+
+// mayBeAheadLocked reports whether a peer's earlier time may replace known, which a majority of wrong
+// clocks may have supplied. That takes the agreement of this node's clock, unless no round can ever correct known.
+func (t *Tracker) mayBeAheadLocked(known *clusterTime, elapsed time.Duration) bool {
+	earliest, _ := known.bounds.getAt(elapsed)
+	return earliest.Sub(t.Runtime.Now()) > maxClockOffset || len(t.voterSets) == 0 && !known.bounds.isConfirmedAt(elapsed)
 }

@@ -80,3 +80,26 @@ func TestClusterTimeCatchesUpAfterFreezeOfIdleNode(t *testing.T) {
 	}
 	require.Less(t, n.ClusterTime().Sub(n.getTrueTime()).Abs(), maxClockOffset)
 }
+
+func TestPeerSetsClusterTimeBackOnlyIfOwnClockAgreesOrConfirmationHasLapsed(t *testing.T) {
+	for name, variant := range map[string]struct {
+		firstError, secondError, ownError, interval, expectedError time.Duration
+	}{
+		"peer was frozen":          {0, -time.Minute, 0, clusterTimeLifetime, 0},
+		"this node was frozen":     {-time.Minute, 0, -time.Minute, clusterTimeLifetime, 0},
+		"first peer was ahead":     {time.Hour, 0, 0, clusterTimeLifetime, 0},
+		"own clock is ahead too":   {time.Hour, 0, time.Hour, 2 * time.Minute, 0},
+		"peer lags within the 2 s": {0, -150 * time.Millisecond, 0, clusterTimeLifetime, -50 * time.Millisecond},
+	} {
+		clock := &manualClock{elapsed: time.Second, skew: variant.ownError}
+		tracker := NewTracker(Options{Runtime: clock, Self: 1, Send: func(ids.NodeID, *peerpb.Ping) {}})
+		for _, timeError := range []time.Duration{variant.firstError, variant.secondError} {
+			clock.elapsed += variant.interval
+			micros := int64(trueEpoch.Add(clock.elapsed + timeError))
+			tracker.Receive(2, &peerpb.Ping{
+				IsReply: true, RequesterBootId: 1, SentNanos: int64(clock.elapsed), EarliestClusterMicros: micros, LatestClusterMicros: micros,
+			})
+		}
+		require.InDelta(t, variant.expectedError, tracker.ClusterTime().Sub(trueEpoch.Add(clock.elapsed)), float64(time.Millisecond), name)
+	}
+}

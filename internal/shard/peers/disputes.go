@@ -33,8 +33,7 @@ func (t *Tracker) AwaitSlowVoters(shard *pb.Shard, stamp, expiry time.Duration, 
 
 // canResolveDisputeLocked reports whether a further reading may yet outvote a wrong clock in r, which is finished.
 func (t *Tracker) canResolveDisputeLocked(r *round, elapsed time.Duration) bool {
-	result, _ := combineReadings(r.readings, len(r.set.nodes))
-	return elapsed-r.start < roundTimeout && result.isWide(elapsed) && r.hasContradiction(elapsed) &&
+	return elapsed-r.start < roundTimeout && r.result.isWide(elapsed) && r.hasContradiction(elapsed) &&
 		slices.ContainsFunc(r.set.nodes, func(node ids.NodeID) bool { return t.findPendingVoterLocked(r, node) != nil })
 }
 
@@ -56,8 +55,7 @@ func (t *Tracker) advanceDisputeLocked(r *round, elapsed time.Duration) {
 			return false
 		}
 		// Every clock was read after r.start. The bound as of now would add the slow voter's round trip.
-		result, _ := combineReadings(r.readings, len(r.set.nodes))
-		_, latest := result.getAt(r.start)
+		_, latest := r.result.getAt(r.start)
 		t.runAfterUnlock(func() { w.done(latest) })
 		return true
 	})

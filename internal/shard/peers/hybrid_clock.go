@@ -12,16 +12,16 @@ import (
 // to any time are a consistent state. Only archived shards stamp their entries. Expiry never depends on it.
 
 const (
-	// A hybrid time that is maxHybridOffset from the confirmed time is ignored, so that one shard with a majority of wrong
-	// clocks cannot move the whole archive for good. No transaction commits between nodes that are so far apart.
-	maxHybridOffset = 10 * time.Minute
+	// MaxHybridOffset is the distance from the confirmed time beyond which a hybrid time is ignored, so that one shard with a majority
+	// of wrong clocks cannot move the whole archive for good. A frozen node ignores true times, so transactions carry their own.
+	MaxHybridOffset = 10 * time.Minute
 	// maxClientLead bounds how far a client can move the hybrid time ahead.
 	maxClientLead = 750 * time.Millisecond
 )
 
 func (t *Tracker) isPlausible(hybridTime ids.Timestamp) bool {
 	now, isConfirmed := t.ReadClusterTime()
-	return !isConfirmed || hybridTime > now.Add(-maxHybridOffset) && hybridTime < now.Add(maxHybridOffset)
+	return !isConfirmed || hybridTime > now.Add(-MaxHybridOffset) && hybridTime < now.Add(MaxHybridOffset)
 }
 
 // GetHybridTime returns the time that a request or response must carry, or zero.
@@ -58,9 +58,16 @@ func (t *Tracker) AdvanceHybridTime(shard *pb.Shard) ids.Timestamp {
 		now = t.ClusterTime()
 		now = min(max(t.Runtime.Now(), now), now.Add(ClockTolerance))
 	}
-	if earliest, latest, ok := t.BoundTime(shard); ok {
+	earliest, latest, ok := t.BoundTime(shard)
+	if ok {
 		now = min(max(now, earliest), latest)
+	} else {
+		latest = t.Runtime.Now()
 	}
 	t.ObserveHybridTime(now)
-	return max(now, t.GetHybridTime())
+	// A shard's timestamps never fall, and the node's time may come from the wrong clocks of another shard.
+	if observed := max(now, t.GetHybridTime()); observed <= latest.Add(MaxHybridOffset) {
+		return observed
+	}
+	return min(now, latest)
 }

@@ -15,7 +15,7 @@ func TestHybridTimeFollowsNodesUnlessFarAhead(t *testing.T) {
 	n.runFor(time.Second)
 	require.Zero(t, n.GetHybridTime())
 	ahead := n.getTrueTime().Add(time.Minute)
-	for _, observed := range []ids.Timestamp{ahead, 0, n.getTrueTime(), ahead.Add(maxHybridOffset)} {
+	for _, observed := range []ids.Timestamp{ahead, 0, n.getTrueTime(), ahead.Add(MaxHybridOffset)} {
 		n.ObserveHybridTime(observed)
 		n.ObserveClientTime(ahead.Add(time.Second))
 		require.Equal(t, ahead, n.GetHybridTime())

@@ -178,7 +178,7 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 	}
 	p.isSuspected, p.silence, p.watchedSilence, p.bootID = false, 0, 0, ping.BootId
 	p.clock = newReading(wall, received-roundTrip, received)
-	t.adoptClusterTimeLocked(ping, received-roundTrip, received)
+	t.adoptClusterTimeLocked(p, ping, received-roundTrip, received)
 	p.answeredStamp = max(p.answeredStamp, sent)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))
 }

@@ -2,7 +2,6 @@ package peers
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -39,6 +38,8 @@ type round struct {
 	set      *voterSet
 	start    time.Duration
 	readings map[ids.NodeID]timeBounds
+	// result combines readings, once they are a majority.
+	result timeBounds
 	// isConfirmation means that the round was started for waiters.
 	isConfirmation bool
 	// isFinished means that nobody waits for the round. Later readings still narrow its result.
@@ -194,6 +195,7 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	if !ok {
 		return
 	}
+	r.result = result
 	// Every clock was read after the waiters' calls, so the bound is safe as of any time from r.start on.
 	_, latest := result.getAt(min(elapsed, r.start+maxConfirmationAdvance))
 	isWide := result.isWide(elapsed)
@@ -205,13 +207,10 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	r.isFinished = r.isFinished || !isWide || !t.expectsReadingLocked(r, elapsed)
 	isUsable := !isWide || !r.isLate || set.isKnown(elapsed) || set.acceptLateResult(r, elapsed)
 	if isUsable && (r.isFinished || hasNewReading) {
-		set.update(result, r, elapsed)
+		set.update(r, elapsed)
 	}
 	if !r.isFinished {
 		return
-	}
-	if isUsable {
-		maps.Copy(set.checkedClocks, r.readings)
 	}
 	set.waiters = slices.DeleteFunc(set.waiters, func(w waiter) bool {
 		if w.since > r.start {

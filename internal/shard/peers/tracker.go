@@ -70,12 +70,12 @@ type peer struct {
 	// watchedSilence is the part of silence for which a watch has lasted.
 	watchedSilence, remainingWatch time.Duration
 	exchange
-	// clock brackets the wall clock of the last reply.
-	clock           timeBounds
-	roundTrips      roundTrips
-	isDraining      bool
-	isDiskFull      bool
-	isDiskExhausted bool
+	// clock brackets the wall clock of the last reply, and clusterTime is the last that the peer has reported.
+	clock, clusterTime timeBounds
+	roundTrips         roundTrips
+	isDraining         bool
+	isDiskFull         bool
+	isDiskExhausted    bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// Until reconnectDeadline, a peer that is suspected for a broken connection may still answer promptly.

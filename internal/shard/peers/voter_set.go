@@ -2,6 +2,7 @@ package peers
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +26,10 @@ type voterSet struct {
 
 	bounds timeBounds
 	expiry time.Duration
-	// The starts of the last round, and of the last that changed bounds.
-	lastStart, lastUpdateStart time.Duration
+	// The starts of the last round, of the last that changed bounds, and of the last that did so with a narrow result.
+	lastStart, lastUpdateStart, lastNarrowStart time.Duration
+	// lastRound is the newest finished round that bounds includes. Unlike bounds, its result has no upper bound from before a freeze.
+	lastRound *round
 	// lateResultTime is when acceptLateResult last refused the first of a series of results.
 	lateResultTime time.Duration
 	// checkedClocks holds each voter's latest reading in a finished round.
@@ -80,20 +83,32 @@ func (t *Tracker) replaceVoterSetLocked(previous, next *pb.Shard) {
 
 func (s *voterSet) isKnown(elapsed time.Duration) bool { return s != nil && elapsed < s.expiry }
 
-// update takes a result of r. The results of all rounds are true, so it keeps their
-// intersection, unless they contradict each other, as correct clocks that differ can.
+// update takes r.result. The results of all rounds are true, so it keeps their
+// intersection, unless they contradict each other, as after a freeze or with correct clocks that differ.
 // An unfinished result may be wide. It can keep known bounds alive, but must not become the only ones.
-func (s *voterSet) update(result timeBounds, r *round, elapsed time.Duration) {
-	intersection := timeBounds{max(s.bounds.low, result.low), min(s.bounds.high, result.high)}
+//
+// A freeze invalidates upper bounds, and a wide result that contains them does not show that.
+// So only a newer narrow result prevents r from raising the time.
+func (s *voterSet) update(r *round, elapsed time.Duration) {
+	intersection := timeBounds{max(s.bounds.low, r.result.low), min(s.bounds.high, r.result.high)}
 	switch earliest, latest := intersection.getAt(elapsed); {
 	case s.isKnown(elapsed) && earliest <= latest:
 		s.bounds = intersection
-	case r.isFinished && r.start >= s.lastUpdateStart:
-		s.bounds = result
+	case r.isFinished && (r.start >= s.lastUpdateStart || r.start >= s.lastNarrowStart && r.result.low > s.bounds.low):
+		s.bounds = r.result
 	default:
 		return
 	}
 	s.expiry, s.lastUpdateStart = elapsed+boundsLifetime, max(s.lastUpdateStart, r.start)
+	if !r.result.isWide(elapsed) {
+		s.lastNarrowStart = max(s.lastNarrowStart, r.start)
+	}
+	if r.isFinished {
+		maps.Copy(s.checkedClocks, r.readings)
+		if s.lastRound == nil || r.start > s.lastRound.start {
+			s.lastRound = r
+		}
+	}
 }
 
 // acceptLateResult reports whether a wide result, from replies that came late, may become the only
@@ -114,7 +129,11 @@ func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok
 	elapsed := t.Runtime.Elapsed()
 	t.mu.Lock()
 	defer t.unlock()
-	set, interval := t.findVoterSetLocked(shard), t.getRoundRetryDelayLocked()
+	return t.boundTimeLocked(t.findVoterSetLocked(shard), elapsed)
+}
+
+func (t *Tracker) boundTimeLocked(set *voterSet, elapsed time.Duration) (earliest, latest ids.Timestamp, ok bool) {
+	interval := t.getRoundRetryDelayLocked()
 	if ok = set.isKnown(elapsed); ok {
 		earliest, latest = set.bounds.getAt(elapsed)
 		interval = refreshInterval
