@@ -44,7 +44,8 @@ func (c *splitCoordinator) planMerge(rightID ids.ShardID) (*pb.Split, error) {
 		return nil, fmt.Errorf("node %d leads shard %d, and runs no replica of shard %d", l.shared.NodeID, left.Shard.Id, rightID)
 	}
 	view := right.View()
-	if err := cmp.Or(reshard.CheckMerge(left.Shard, view.Shard, left.Split, view.Split), l.shared.Host.CheckOpenFileLimit(1)); err != nil {
+	if err := cmp.Or(reshard.CheckMerge(left.Shard, view.Shard, left.Split, view.Split), l.shared.Host.CheckOpenFileLimit(1),
+		c.checkLogTimes(right, false)); err != nil {
 		return nil, err
 	}
 	return reshard.NewMergeRecord(left.Shard, view.Shard, max(l.group.lastIndex, l.shared.Log.Group(rightID).LastEntry().Index)), nil
@@ -58,15 +59,18 @@ func (c *splitCoordinator) describeMergeFailure() string {
 		c.mergeID, c.mergeStart = record.Id, l.now
 	}
 	right, other := record.Parents[1].Shard, (*pb.Split)(nil)
-	if local := l.shared.Host.GetReplica(right.ShardID()); local != nil {
+	local, hasTimedOut := l.shared.Host.GetReplica(right.ShardID()), l.now-c.mergeStart > mergeTimeout
+	if local != nil {
 		other = local.View().Split
 	}
-	switch {
+	switch err := c.checkLogTimes(local, hasTimedOut); {
+	case err != nil:
+		return err.Error()
 	case l.shared.Host.GetGeneration(right.Start) > right.Generation:
 		return fmt.Sprintf("shard %d changed while the merge was starting", right.Id)
 	case reshard.IsRunning(other) && other.Id != record.Id:
 		return fmt.Sprintf("shard %d is in %s %d", right.Id, other.GetNoun(), other.Id)
-	case l.now-c.mergeStart > mergeTimeout:
+	case hasTimedOut:
 		return fmt.Sprintf("no majority of the nodes had both shards ready within %v", mergeTimeout)
 	}
 	return ""
@@ -90,7 +94,7 @@ func (r *Replica) ReceiveMerge(record *pb.Split) {
 func (c *splitCoordinator) claim(record *pb.Split) {
 	l, applied := c.leader, &c.leader.replica.applied
 	if reshard.IsRunning(record) && len(l.controls) == 0 && l.canPropose() && (applied.StartIsAutomatic || !record.Automatic) &&
-		applied.Shard.EqualVT(record.Parents[1].Shard) && reshard.CheckBegin(applied.Shard, applied.Split) == nil {
+		applied.Shard.EqualVT(record.Parents[1].Shard) && reshard.CheckBegin(applied.Shard, applied.Split) == nil && c.hasReachedLogTime() {
 		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitBegin{SplitBegin: record}}, nil, func(bool) {})
 	}
 }

@@ -250,7 +250,7 @@ func (c *splitCoordinator) tick() {
 	case len(l.controls) > 0 || !l.canPropose():
 	case decision.AbortReason != "":
 		c.abort(applied.Split.Id, decision.AbortReason, func(error) {})
-	case decision.Commit:
+	case decision.Commit && (!applied.Split.IsMerge() || c.hasReachedLogTime()):
 		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
 		l.submitControl(reshard.NewCommit(applied.Split, c.chooseLeaders(ready)), nil, func(bool) {})
 	}
