@@ -148,6 +148,9 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 			s.options.Peers.ServeConn(conn, hello)
 		}, err
 	}
+	if ids.Release(hello.GetRelease()) < ids.Release1 {
+		accepted.getWriteDelay = s.getWriteDelay
+	}
 	return func() { s.serveFrames(conn, caller) }, err
 }
 

@@ -90,6 +90,12 @@ func (a *admittedBatch) finishRequest(queued queuedResponse, isDelayed bool) {
 }
 
 func (a *admittedBatch) finishRequestLocked(queued queuedResponse, isDelayed bool) {
+	if !a.delayWriteResponse(queued) {
+		a.releaseRequestLocked(queued, isDelayed)
+	}
+}
+
+func (a *admittedBatch) releaseRequestLocked(queued queuedResponse, isDelayed bool) {
 	w := a.window
 	wasFull := isDelayed && w.isFullLocked()
 	w.executingCount--

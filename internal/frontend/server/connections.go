@@ -23,8 +23,10 @@ const (
 
 // connection is what one accepted connection holds of the node's budget.
 type connection struct {
-	set    *connectionSet
-	socket net.Conn
+	// getWriteDelay is nil unless the caller is a Go client that returns no hybrid time. The handshake sets it.
+	getWriteDelay func() time.Duration
+	set           *connectionSet
+	socket        net.Conn
 	// receiving is for incomplete requests, and unsent for responses. Only the client can free those.
 	receiving, unsent clientAccount
 	executing         *budget.Account
