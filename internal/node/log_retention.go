@@ -138,7 +138,7 @@ func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 func (t *logTruncator) releaseRetainedLog(retained catalog.RetainedLog, forced ids.Index, needsSpace bool) {
 	shared := t.node.shared
 	unneeded := t.node.archiver.GetArchivedIndex(retained.Group, retained.Shard.ShardID(), retained.Archive)
-	if shared.Peers.ClusterTime() <= ids.Timestamp(retained.ExpiresAtMicros) {
+	if now, isConfirmed := shared.Peers.ReadClusterTime(); !isConfirmed || now <= ids.Timestamp(retained.ExpiresAtMicros) {
 		unneeded = min(unneeded, ids.Index(retained.SinceIndex))
 	}
 	first, _ := shared.Log.Group(retained.Group).FirstIndex()

@@ -2275,6 +2275,7 @@ type Failure struct {
 	// with backoff, until the deadline. Without it, retry only a small share of requests.
 	Transient bool `protobuf:"varint,4,opt,name=transient,proto3" json:"transient,omitempty"`
 	// With REASON_DEADLINE_PASSED: a cluster time that the shard's clocks have reached.
+	// Between nodes, also with the refusal of a transaction's attempt for its deadline.
 	ShardTimeMicros int64 `protobuf:"varint,5,opt,name=shard_time_micros,json=shardTimeMicros,proto3" json:"shard_time_micros,omitempty"`
 	// The WriteID conflicted and will never apply, but the conflicting value is
 	// no longer known. It is safe to repeat the write with a new sequence.
@@ -3595,6 +3596,7 @@ type Response struct {
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
 	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
 	// Only between nodes: that of the attempt's decision, whose commit_version is in version.
+	// For a prepare: the hybrid time of its entry, which that of the commit must not precede.
 	CommitTime *TxnCommitTime `protobuf:"bytes,210,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The shard is busy with reads of this kind, so the next ones should go to any of its voters.
 	SpreadReads   bool `protobuf:"varint,70,opt,name=spread_reads,json=spreadReads,proto3" json:"spread_reads,omitempty"`

@@ -7,12 +7,16 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // While a prepare waits for a lock, the home's part is checked at once, and then at intervals that double from
 // firstCheckInterval. Otherwise each of many buyers would take one free seat in turn, to find the other sold.
 const firstCheckInterval = 10 * time.Millisecond
+
+// After maxTimeRefusalCount refusals of its attempts' deadlines, a transaction's shards evidently disagree on the time.
+const maxTimeRefusalCount = 16
 
 // maxIntentBytes is half of a shard's table, so that a transaction's intents fit wherever its partitions lie.
 const maxIntentBytes = 16 << 20
@@ -57,10 +61,12 @@ type attempt struct {
 	reservationCount int
 }
 
-func startAttempt(s *sender, t *transaction) {
+func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
+
+func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
 	a := &attempt{transaction: t, sender: s, prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
 		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
-		PriorityMicros: int64(t.priority), DeadlineMicros: int64(s.GetClusterTime().Add(pb.TxnAttemptLifetime)),
+		PriorityMicros: int64(t.priority), DeadlineMicros: int64(now.Add(pb.TxnAttemptLifetime)),
 	}}
 	t.setCharge(t.byteCount)
 	for index := homeIndex + 1; index < len(t.parts); index++ {
@@ -215,7 +221,14 @@ func (a *attempt) restartTransaction(aborted *pb.Response) {
 		return
 	}
 	a.sender.counters.Restarts.Add(1)
-	startAttempt(a.sender, a.transaction)
+	// The node's time may be wrong. So may the shard's, which therefore serves only the next attempt.
+	if shardTime := ids.Timestamp(aborted.Failure.GetShardTimeMicros()); shardTime == 0 {
+		startAttempt(a.sender, a.transaction)
+	} else if a.timeRefusalCount++; a.timeRefusalCount <= maxTimeRefusalCount {
+		startAttemptAt(a.sender, a.transaction, shardTime)
+	} else {
+		a.setAnswer(aborted)
+	}
 }
 
 func (a *attempt) commitParts(participants []*pb.TxnParticipant, commit pb.TxnCommit) {

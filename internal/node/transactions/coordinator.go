@@ -21,10 +21,11 @@ type Coordinator struct {
 type transaction struct {
 	plan
 	// generation is that of the client's route to the home.
-	generation uint64
-	deadline   admission.Deadline
-	priority   ids.Timestamp
-	byteCount  int
+	generation       uint64
+	deadline         admission.Deadline
+	priority         ids.Timestamp
+	byteCount        int
+	timeRefusalCount int
 	// account has chargedBytes from the start to the response.
 	account      *budget.Account
 	chargedBytes int

@@ -91,6 +91,9 @@ func (p *plan) mergeResults(prepared []*pb.Response) *pb.TxnPhase {
 	merged := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	phase := &pb.TxnPhase{Prepared: merged}
 	for index := homeIndex + 1; index < len(p.parts); index++ {
+		if prepareTime := prepared[index].CommitTime; prepareTime.GetHybridTimeMicros() > merged.CommitTime.GetHybridTimeMicros() {
+			merged.CommitTime = prepareTime
+		}
 		if phase.MinVersion = max(phase.MinVersion, prepared[index].Version); p.parts[index].hasWrite {
 			phase.Participants = append(phase.Participants, prepared[index].Participant)
 		}

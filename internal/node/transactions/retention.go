@@ -17,7 +17,7 @@ const smallRecordBytes = 16 << 10
 func summarizeResponse(response *pb.Response) *pb.Response {
 	summary := &pb.Response{
 		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters,
-		Participant: response.Participant.CloneVT(), Failure: response.Failure.CloneVT(),
+		Participant: response.Participant.CloneVT(), Failure: response.Failure.CloneVT(), CommitTime: response.CommitTime.CloneVT(),
 	}
 	if summary.Failure != nil {
 		summary.Failure.Message = strings.Clone(summary.Failure.Message)

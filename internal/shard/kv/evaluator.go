@@ -36,6 +36,8 @@ const (
 // Log time advances to Earliest, and a TTL counts from Latest.
 type TimeBounds struct {
 	Earliest, Latest ids.Timestamp
+	// Estimate, if above Earliest, has been reached too, by evidence that suffices to refuse a deadline but not to expire a record.
+	Estimate ids.Timestamp
 	// Hybrid becomes Entry.HybridTime.
 	Hybrid ids.Timestamp
 	// ExpiryMark, up to the entry's log time, becomes Entry.ExpiryMark.
@@ -87,8 +89,8 @@ type Evaluator struct {
 	entry   entryBuilder
 	index   ids.Index
 	ttlBase ids.Timestamp
-	// shardTime is the log time, unless the clocks have since been set back before it.
-	shardTime ids.Timestamp
+	// A deadline before deadlineTime has passed. shardTime equals it, unless the clocks have since been set back before it.
+	deadlineTime, shardTime ids.Timestamp
 
 	// Scratch space.
 	storeKey []byte
@@ -140,8 +142,9 @@ func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.index = index
 	e.entry.LogTime = max(e.entry.LogTime, now.Earliest)
 	e.ttlBase = max(e.entry.LogTime, now.Latest).Add(expiryGrace)
-	if e.shardTime = e.entry.LogTime; e.shardTime > now.Latest {
-		e.shardTime = now.Earliest
+	e.deadlineTime = max(e.entry.LogTime, now.Estimate)
+	if e.shardTime = e.deadlineTime; e.shardTime > now.Latest {
+		e.shardTime = max(now.Earliest, now.Estimate)
 	}
 	if e.entry.HybridTime, e.entry.ExpiryMark = now.Hybrid, 0; e.clusterVersion.Allows(ids.FeatureExpiryMarks) {
 		e.entry.ExpiryMark = min(now.ExpiryMark, e.entry.LogTime)
@@ -229,7 +232,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 
 // isPostponed reports whether the write may succeed later, so that failure must not be stored as its result.
 func isPostponed(failure *pb.Failure) bool {
-	return failure == staleOperands || failure == staleExpiries || failure == attemptAborted || failure == txnTableFull ||
+	return failure == staleOperands || failure == staleExpiries || isAbort(failure) || failure == txnTableFull ||
 		failure == versionUnknown || failure == noRoomForReads || failure.IsLocked()
 }
 
@@ -271,10 +274,10 @@ func (e *Evaluator) refuseWriteID(write *Write, acknowledged bool, response *pb.
 			Reason:  pb.Failure_REASON_INVALID,
 			Message: fmt.Sprintf("write sequence %d is below the client's watermark", id.sequence),
 		}
-	case deadline < e.entry.LogTime:
+	case deadline < e.deadlineTime:
 		response.Failure = &pb.Failure{
 			Reason:          pb.Failure_REASON_DEADLINE_PASSED,
-			Message:         fmt.Sprintf("write deadline passed %v ago", e.entry.LogTime.Sub(deadline)),
+			Message:         fmt.Sprintf("write deadline passed %v ago", e.deadlineTime.Sub(deadline)),
 			ShardTimeMicros: int64(e.shardTime),
 		}
 	case deadline > e.ttlBase.Add(pb.MaxWriteDeadline+deadlineSlack):

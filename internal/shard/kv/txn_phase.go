@@ -2,9 +2,11 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -44,7 +46,7 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 		return
 	}
 	if failure := e.checkAttempt(write); failure != nil {
-		if setRejection(failure, response); failure == attemptAborted {
+		if setRejection(failure, response); isAbort(failure) {
 			response.TxnState = pb.TxnState_TXN_STATE_ABORTED
 		}
 		return
@@ -63,14 +65,23 @@ func (e *Evaluator) checkAttempt(write *Write) *pb.Failure {
 	attempt := write.phase.Attempt
 	switch deadline := ids.Timestamp(attempt.DeadlineMicros); {
 	// An abort is forgotten once log time has passed the deadline, so a distant one would keep it in the table.
-	case deadline < e.entry.LogTime || deadline > e.ttlBase.Add(pb.TxnAttemptLifetime+deadlineSlack),
-		e.txns.FindDecision(attempt.ID()) != nil,
-		e.txns.FindIntent(write.getFirstKey(), attempt.ID()) != nil:
+	case deadline < e.entry.LogTime || deadline > e.ttlBase.Add(pb.TxnAttemptLifetime+deadlineSlack):
+		return &pb.Failure{
+			Reason: pb.Failure_REASON_OVERLOADED, Transient: true, ShardTimeMicros: int64(e.shardTime),
+			Message: fmt.Sprintf("the transaction's start time differs from a shard's log time by %v; check the nodes' clocks",
+				attempt.StartTime().Sub(e.entry.LogTime).Round(time.Second)),
+		}
+	case e.txns.FindDecision(attempt.ID()) != nil, e.txns.FindIntent(write.getFirstKey(), attempt.ID()) != nil:
 		return attemptAborted
 	case e.txns.GetStats().ByteCount >= maxTxnTableBytes:
 		return txnTableFull
 	}
 	return nil
+}
+
+// isAbort reports whether failure, from checkAttempt, ends the attempt but not its transaction.
+func isAbort(failure *pb.Failure) bool {
+	return failure == attemptAborted || failure.Reason == pb.Failure_REASON_OVERLOADED && failure.ShardTimeMicros != 0
 }
 
 func (w *Write) getFirstKey() []byte {
@@ -191,7 +202,7 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	}
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
-	response.IntentBytes = uint32(intent.SizeVT())
+	response.IntentBytes, response.CommitTime = uint32(intent.SizeVT()), e.newCommitTime(write)
 }
 
 // commitStaged writes the home's records, and logs the decision.

@@ -26,14 +26,6 @@ func (r *Replica) LogArchivePosition(position *pb.ArchivePosition) {
 	}, func() {})
 }
 
-// drawHybridTime returns the timestamp of the next entry, or zero if it needs none.
-func (l *leader) drawHybridTime() ids.Timestamp {
-	if applied := &l.replica.applied; applied.Archive != nil {
-		return l.shared.Peers.AdvanceHybridTime(applied.Shard)
-	}
-	return 0
-}
-
 // renewArchiveHold keeps the entries that the archive lacks. At the node's limit it gives up only the oldest, through forced.
 func (r *Replica) renewArchiveHold(forced ids.Index) {
 	owner := retention.Owner{Kind: retention.KindArchive}

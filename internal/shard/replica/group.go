@@ -147,7 +147,8 @@ func (g *group) sendRaft(message *raftpb.Message, unlogged ...*raftpb.Entry) {
 	r := g.replica
 	envelope := raftgroup.EncodeMessage(message)
 	envelope.Applied = uint64(r.applied.Entry.Index)
-	if message.GetType() == raftpb.MsgHeartbeatResp {
+	// A new leader checks its time by the responses to its first entry.
+	if kind := message.GetType(); kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp && r.applied.Entry.Term < g.term {
 		envelope.WallMicros = int64(r.shared.Runtime.Now())
 	}
 	if r.leader == nil {

@@ -8,7 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/prefetch"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
-	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
@@ -162,10 +161,9 @@ func (l *leader) canPropose() bool {
 
 // beginEntry starts the next entry. ok is false while the time is unknown.
 func (l *leader) beginEntry() (ok bool) {
-	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
-	l.writes.BeginEntry(l.group.lastIndex+1, l.lease.getClusterVersion(), kv.TimeBounds{
-		Earliest: earliest, Latest: latest, Hybrid: l.drawHybridTime(), ExpiryMark: l.expiries.findExpiryMark(),
-	})
+	now, ok := l.clockGate.readEntryTime()
+	now.ExpiryMark = l.expiries.findExpiryMark()
+	l.writes.BeginEntry(l.group.lastIndex+1, l.lease.getClusterVersion(), now)
 	return ok
 }
 

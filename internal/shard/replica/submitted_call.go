@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -25,11 +26,15 @@ type submittedCall struct {
 	// The clockGate sets the number of the first confirmation that started after the write's arrival, and then its result.
 	checkNumber   int
 	confirmedTime ids.Timestamp
+	// minHybridTime is that of a commit's latest prepare, or of a release's commit, or zero.
+	minHybridTime ids.Timestamp
 	size          int32
 	// cost is zero for a scan, whose cost only the leader can estimate.
 	cost                                         int32
 	isInDoubt, setsTTL, readsRecord, onlyDeletes bool
-	operation                                    latency.Operation
+	// followsCommitTime marks the steps of a transaction other than its commit, whose entry alone places it in the archive.
+	followsCommitTime bool
+	operation         latency.Operation
 }
 
 func (c *submittedCall) GetDeadline() admission.Deadline { return c.deadline }
@@ -50,6 +55,7 @@ func newSubmittedCalls(calls []Call, now time.Duration) []submittedCall {
 			c.describeWrite(c.write.SummarizeWork())
 		case c.write != nil:
 			c.describeWrite(call.Request().SummarizeWork())
+			c.describeTxnStep(call.Request())
 		case !call.Request().Kind().ReadsRange:
 			c.cost = int32(signals.GetRequestCost(call.Request(), 0))
 		}
@@ -65,6 +71,12 @@ func (c *submittedCall) describeWrite(work pb.WorkSummary) {
 	c.sentTime, c.setsTTL, c.readsRecord, c.onlyDeletes = c.write.GetSentTime(), work.SetsTTL, work.ReadsRecord, work.OnlyDeletes
 	_, _, c.isInDoubt = c.write.GetAttempt()
 	c.inherited = c.GetConfirmation()
+}
+
+func (c *submittedCall) describeTxnStep(request *pb.Request) {
+	phase := request.Txn.GetPhase()
+	c.followsCommitTime = request.Kind() == pb.KindResolution || phase != nil && phase.Kind != pb.TxnPhase_KIND_COMMIT
+	c.minHybridTime = ids.Timestamp(cmp.Or(request.Resolution.GetCommitTime(), phase.GetPrepared().GetCommitTime()).GetHybridTimeMicros())
 }
 
 func prepareWrites(calls []Call) {

@@ -72,8 +72,9 @@ func (k *leaseKeeper) receiveRenewal(renewal *peerpb.WatchRenewal) {
 // maintain ends a lease that nobody has renewed.
 func (k *leaseKeeper) maintain() {
 	r := k.leader.replica
+	now, isConfirmed := r.shared.Peers.ReadClusterTime()
 	if lease := r.applied.WatchLease; lease != nil && k.planned == nil && !k.needsRenewal && k.leader.canPropose() &&
-		r.shared.Peers.ClusterTime() > ids.Timestamp(lease.ExpiresAtMicros) {
+		isConfirmed && now > ids.Timestamp(lease.ExpiresAtMicros) {
 		r.wake()
 		k.planned = &statepb.WatchLease{}
 	}
@@ -82,7 +83,8 @@ func (k *leaseKeeper) maintain() {
 func (k *leaseKeeper) advance() {
 	l, applied := k.leader, &k.leader.replica.applied
 	if k.needsRenewal && k.planned == nil && l.canPropose() && l.shared.Host.GetClusterVersion().Allows(ids.FeatureWatch) {
-		k.planned = changefeed.PlanLease(applied.WatchLease, applied.Shard.Range(), k.requested, l.shared.Peers.ClusterTime(), l.shared.Config.WatchRetention)
+		now := max(l.shared.Peers.ClusterTime(), applied.LogTime) // An unconfirmed time may be far behind.
+		k.planned = changefeed.PlanLease(applied.WatchLease, applied.Shard.Range(), k.requested, now, l.shared.Config.WatchRetention)
 		k.plannedAt, k.needsRenewal, k.requested = applied.Entry.Index, false, nil
 	}
 	if k.planned != nil && !k.isSubmitted && !l.writes.HasFetchThrough(k.plannedAt) {

@@ -44,7 +44,11 @@ type writePipeline struct {
 	lastFetchBytes int
 }
 
-func (w *writePipeline) admit(call Call) {
+func (w *writePipeline) admit(call *submittedCall) {
+	if failure := w.leader.clockGate.orderAfterEarlierSteps(call); failure != nil {
+		w.leader.reject(failure, call)
+		return
+	}
 	if failure := w.queue.Push(call); failure != nil && !call.GetWrite().IsFlat() && call.Request().Kind().BypassesAdmission {
 		w.queue.Requeue([]Call{call})
 	} else if failure != nil {
