@@ -13,7 +13,8 @@ import (
 type Result struct {
 	// Version is the new version of every record written, or 0 if there is none.
 	Version uint64
-	// Counters holds the new value of each increment, in order. OpIncrement has an exception.
+	// Counters holds the exact new value of each increment, in order. It ends before
+	// the first one whose value is withheld, so check its length; see OpIncrement.
 	Counters []int64
 	// Records holds the record of each OpGet, in order, with Version 0 if it is absent.
 	Records []Record
@@ -100,9 +101,11 @@ func OpDelete(key string, options ...Option) Op {
 // OpIncrement is the transactional form of Client.Increment.
 //
 // In a transaction across partitions, an increment with WithMin or WithMax runs beside
-// other such increments of its key. The bounds hold, but the value that it returns then
-// counts theirs too, although they may yet fail, and the record gets a higher version than
-// Result.Version. For an exact and unique value, add an OpGet of the key.
+// other such increments while its key is contended. The bounds hold, but it has no exact
+// value then. Result.Counters ends before it, and its record may get a higher version than
+// Result.Version. For a value every time, make it the first operation of each transaction
+// that changes the key, or add an OpGet of the key, which is slower. The value of any
+// other increment is never withheld, so put a hot one after those.
 func OpIncrement(key string, delta int64, options ...Option) Op {
 	return Op{kind: pb.Mutation_KIND_INCREMENT, key: key, delta: delta, options: options}
 }

@@ -126,14 +126,18 @@ func (c *txnChecker) checkWrites(putsByValue map[string][]keyVersion) {
 	}
 }
 
-// checkExactCounters covers the increments within one partition, and those with a get.
+// checkExactCounters covers every value that a result holds. Only a transaction across partitions may withhold one.
 func (c *txnChecker) checkExactCounters(index int) {
 	call := c.calls[index]
 	for position, increment := range call.listMutations(pb.Mutation_KIND_INCREMENT) {
 		hasGet := slices.ContainsFunc(call.response.Records, func(r *pb.Record) bool { return bytes.Equal(r.Key, increment.Key) })
-		if hasGet || !call.request.NeedsCoordinator() {
+		if position < len(call.response.Counters) {
 			value := strconv.AppendInt(nil, call.response.Counters[position], 10)
 			c.checkValue(call, &pb.Record{Key: increment.Key, Version: call.response.Version, Value: value})
+		} else if position == len(call.response.Counters) {
+			c.checkCondition(!hasGet && call.request.NeedsCoordinator(), "%v withholds the value of %q", call, increment.Key)
+		}
+		if hasGet || position < len(call.response.Counters) {
 			c.writers[keyVersion{string(increment.Key), call.response.Version}] = index
 		}
 	}

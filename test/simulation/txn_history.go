@@ -44,7 +44,9 @@ func (h *TxnHistory) Begin(request *pb.Request) *TxnOperation {
 		markerKey := fmt.Sprintf("%s%s%d", keys.Partition(mutation.Key), markerInfix, len(h.operations))
 		if mutation.Kind != pb.Mutation_KIND_GET && !slices.Contains(operation.markerKeys, markerKey) {
 			operation.markerKeys = append(operation.markerKeys, markerKey)
-			request.Txn.Mutations = append(request.Txn.Mutations, NewIncrement(markerKey).Txn.Mutations...)
+			marker := NewIncrement(markerKey).Txn.Mutations[0]
+			marker.Min = new(int64(0)) // Without a bound, it would keep the earlier increments from being reserved.
+			request.Txn.Mutations = append(request.Txn.Mutations, marker)
 		}
 	}
 	h.operations = append(h.operations, operation)

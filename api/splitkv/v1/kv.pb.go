@@ -193,8 +193,8 @@ const (
 	// Adds delta to a decimal value; an absent key counts as 0. A result out
 	// of bounds, or a value that is no 64-bit integer, is a conflict. The
 	// record keeps its expiry unless ttl_ms is set. In a transaction across partitions,
-	// one with a bound that is alone on its key runs beside others like it, and
-	// returns a value that counts them too, although they may yet fail.
+	// one with a bound that is alone on its key runs beside others like it while the
+	// key is contended. Its value is then withheld; see WriteResponse.counters.
 	Mutation_KIND_INCREMENT Mutation_Kind = 3
 	// Replaces the TTL and keeps the value. An absent key is a conflict.
 	Mutation_KIND_SET_TTL Mutation_Kind = 4
@@ -1836,6 +1836,8 @@ type TxnPhase struct {
 	Attempt *TxnAttempt            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Answer at once if a key is locked.
 	NoWait bool `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// This many of the part's first mutations take no reservation, because a later value must not be withheld.
+	ExactMutationCount uint32 `protobuf:"varint,211,opt,name=exact_mutation_count,json=exactMutationCount,proto3" json:"exact_mutation_count,omitempty"`
 	// The remaining fields are for a commit. These partitions hold writes of the attempt.
 	Participants []*TxnParticipant `protobuf:"bytes,4,rep,name=participants,proto3" json:"participants,omitempty"`
 	// The highest version that a prepare returned.
@@ -1849,8 +1851,10 @@ type TxnPhase struct {
 	RecordIndexes  []uint32 `protobuf:"varint,9,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
 	// If it failed: the number of the home's operations that precede the failed one.
 	PrecedingCount uint32 `protobuf:"varint,10,opt,name=preceding_count,json=precedingCount,proto3" json:"preceding_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of the transaction's increments from the first reserved one on.
+	WithheldCounterCount uint32 `protobuf:"varint,210,opt,name=withheld_counter_count,json=withheldCounterCount,proto3" json:"withheld_counter_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TxnPhase) Reset() {
@@ -1904,6 +1908,13 @@ func (x *TxnPhase) GetNoWait() bool {
 	return false
 }
 
+func (x *TxnPhase) GetExactMutationCount() uint32 {
+	if x != nil {
+		return x.ExactMutationCount
+	}
+	return 0
+}
+
 func (x *TxnPhase) GetParticipants() []*TxnParticipant {
 	if x != nil {
 		return x.Participants
@@ -1949,6 +1960,13 @@ func (x *TxnPhase) GetRecordIndexes() []uint32 {
 func (x *TxnPhase) GetPrecedingCount() uint32 {
 	if x != nil {
 		return x.PrecedingCount
+	}
+	return 0
+}
+
+func (x *TxnPhase) GetWithheldCounterCount() uint32 {
+	if x != nil {
+		return x.WithheldCounterCount
 	}
 	return 0
 }
@@ -2389,7 +2407,8 @@ type WriteResponse struct {
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=splitkv.v1.Outcome" json:"outcome,omitempty"`
 	// Applied: the version of every record written.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Applied: the new value of each increment, in order.
+	// Applied: the exact new value of each increment, in order. In a transaction across partitions,
+	// bounded increments at the end of the list are withheld while a key is contended, so check its length.
 	Counters []int64 `protobuf:"zigzag64,3,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	// Conflict: the record that failed; version 0 if it is absent.
 	Current *Record  `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
@@ -4610,11 +4629,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\fR\x04home\x12'\n" +
 	"\x0fpriority_micros\x18\x04 \x01(\x10R\x0epriorityMicros\x12'\n" +
-	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\x83\x04\n" +
+	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\xed\x04\n" +
 	"\bTxnPhase\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.TxnPhase.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x17\n" +
-	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12>\n" +
+	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x121\n" +
+	"\x14exact_mutation_count\x18\xd3\x01 \x01(\rR\x12exactMutationCount\x12>\n" +
 	"\fparticipants\x18\x04 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12\x1f\n" +
 	"\vmin_version\x18\x05 \x01(\x04R\n" +
 	"minVersion\x12 \n" +
@@ -4623,7 +4643,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fcounter_indexes\x18\b \x03(\rR\x0ecounterIndexes\x12%\n" +
 	"\x0erecord_indexes\x18\t \x03(\rR\rrecordIndexes\x12'\n" +
 	"\x0fpreceding_count\x18\n" +
-	" \x01(\rR\x0eprecedingCount\"O\n" +
+	" \x01(\rR\x0eprecedingCount\x125\n" +
+	"\x16withheld_counter_count\x18\xd2\x01 \x01(\rR\x14withheldCounterCount\"O\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PREPARE\x10\x01\x12\x0f\n" +

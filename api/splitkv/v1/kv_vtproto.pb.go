@@ -497,9 +497,11 @@ func (m *TxnPhase) CloneVT() *TxnPhase {
 	r.Kind = m.Kind
 	r.Attempt = m.Attempt.CloneVT()
 	r.NoWait = m.NoWait
+	r.ExactMutationCount = m.ExactMutationCount
 	r.MinVersion = m.MinVersion
 	r.Prepared = m.Prepared.CloneVT()
 	r.PrecedingCount = m.PrecedingCount
+	r.WithheldCounterCount = m.WithheldCounterCount
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]*TxnParticipant, len(rhs))
 		for k, v := range rhs {
@@ -2022,6 +2024,12 @@ func (this *TxnPhase) EqualVT(that *TxnPhase) bool {
 		}
 	}
 	if this.PrecedingCount != that.PrecedingCount {
+		return false
+	}
+	if this.WithheldCounterCount != that.WithheldCounterCount {
+		return false
+	}
+	if this.ExactMutationCount != that.ExactMutationCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4385,6 +4393,20 @@ func (m *TxnPhase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactMutationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactMutationCount))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.WithheldCounterCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldCounterCount))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.PrecedingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrecedingCount))
@@ -7360,6 +7382,12 @@ func (m *TxnPhase) SizeVT() (n int) {
 	}
 	if m.PrecedingCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrecedingCount))
+	}
+	if m.WithheldCounterCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithheldCounterCount))
+	}
+	if m.ExactMutationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactMutationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11409,6 +11437,44 @@ func (m *TxnPhase) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PrecedingCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCounterCount", wireType)
+			}
+			m.WithheldCounterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithheldCounterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactMutationCount", wireType)
+			}
+			m.ExactMutationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactMutationCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20696,6 +20762,44 @@ func (m *TxnPhase) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PrecedingCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCounterCount", wireType)
+			}
+			m.WithheldCounterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithheldCounterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactMutationCount", wireType)
+			}
+			m.ExactMutationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactMutationCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,5 +82,8 @@ const FeatureScopedProbes = Feature(ClusterVersion4)
 // FeatureCommitTimes allows a decision to hold the times of its commit, and a lock to hold a TTL that counts from them.
 const FeatureCommitTimes = Feature(ClusterVersion4)
 
+// FeatureWithheldCounters allows a result to omit the values of reserved increments. An older leader reserves even without contention.
+const FeatureWithheldCounters = Feature(ClusterVersion4)
+
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }

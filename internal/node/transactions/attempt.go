@@ -55,10 +55,6 @@ type attempt struct {
 	refusal *pb.Failure
 	// hasDroppedRecords implies a refusal, and means that failed may not be the earliest conflict.
 	hasDroppedRecords bool
-
-	// answer waits for reservationCount releases. See abortParts.
-	answer           *pb.Response
-	reservationCount int
 }
 
 func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
@@ -240,8 +236,7 @@ func (a *attempt) commitParts(participants []*pb.TxnParticipant, commit pb.TxnCo
 	}
 }
 
-// abortParts releases the locks of an attempt that can no longer commit. The answer waits for the release of each
-// reservation, because the counter that the caller's next transaction returns would otherwise include it.
+// abortParts releases the locks of an attempt that can no longer commit.
 func (a *attempt) abortParts() {
 	a.stage = stageReleasing
 	for index := homeIndex + 1; index < len(a.parts); index++ {
@@ -250,26 +245,14 @@ func (a *attempt) abortParts() {
 }
 
 func (a *attempt) abortPart(index int) {
-	response, done := a.prepared[index], ignoreResponse
-	if outcome := response.GetOutcome(); outcome == pb.Outcome_OUTCOME_CONFLICT || outcome == pb.Outcome_OUTCOME_REJECTED {
+	if outcome := a.prepared[index].GetOutcome(); outcome == pb.Outcome_OUTCOME_CONFLICT || outcome == pb.Outcome_OUTCOME_REJECTED {
 		return
 	}
-	if len(response.GetParticipant().GetCounterKeys()) > 0 {
-		a.reservationCount++
-		done = func(*pb.Response) {
-			a.reservationCount--
-			a.setAnswer(a.answer)
-		}
-	}
-	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, nil).GetFirstKey()}, pb.TxnCommit{}, done)
+	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, &pb.TxnPhase{}).GetFirstKey()}, pb.TxnCommit{}, ignoreResponse)
 }
 
-// setAnswer does nothing if response is nil.
 func (a *attempt) setAnswer(response *pb.Response) {
-	if a.answer = response; response == nil || a.reservationCount > 0 {
-		return
-	}
-	if a.answer = nil; response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && a.txn.IsReadOnly() {
+	if response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && a.txn.IsReadOnly() {
 		response.Outcome = pb.Outcome_OUTCOME_REJECTED
 	}
 	a.respond(response)

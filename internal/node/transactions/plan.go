@@ -25,6 +25,8 @@ type part struct {
 	conditions []*pb.Condition
 	mutations  []*pb.Mutation
 	hasWrite   bool
+	// exactMutationCount is that of the part's phases.
+	exactMutationCount uint32
 }
 
 // newPlan takes a valid transaction.
@@ -36,11 +38,35 @@ func newPlan(txn *pb.TxnRequest) plan {
 		target := p.addOperation(condition.Key)
 		target.conditions = append(target.conditions, condition)
 	}
-	for _, mutation := range txn.Mutations {
+	lastExactIndex := findLastExactIncrement(txn)
+	for index, mutation := range txn.Mutations {
 		target := p.addOperation(mutation.Key)
+		if index < lastExactIndex {
+			target.exactMutationCount++
+		}
 		target.mutations, target.hasWrite = append(target.mutations, mutation), target.hasWrite || mutation.Kind != pb.Mutation_KIND_GET
 	}
 	return p
+}
+
+// findLastExactIncrement returns the index of the last increment whose value is never withheld, or -1.
+// A result's counters end before the first reserved increment, so no earlier one may be reserved.
+func findLastExactIncrement(txn *pb.TxnRequest) int {
+	for index, m := range slices.Backward(txn.Mutations) {
+		if m.Kind != pb.Mutation_KIND_INCREMENT {
+			continue
+		}
+		operationCount := 0
+		visitKeys(txn, func(key []byte) {
+			if bytes.Equal(key, m.Key) {
+				operationCount++
+			}
+		})
+		if m.Min == nil && m.Max == nil || m.TtlMs != 0 || operationCount > 1 {
+			return index
+		}
+	}
+	return -1
 }
 
 func (p *plan) addOperation(key []byte) *part {
@@ -58,6 +84,7 @@ func (p *plan) hasWrite() bool {
 }
 
 func (p *plan) newPhase(partIndex int, phase *pb.TxnPhase) *pb.TxnRequest {
+	phase.ExactMutationCount = p.parts[partIndex].exactMutationCount
 	return &pb.TxnRequest{Conditions: p.parts[partIndex].conditions, Mutations: p.parts[partIndex].mutations, Phase: phase}
 }
 
@@ -102,6 +129,10 @@ func (p *plan) mergeResults(prepared []*pb.Response) *pb.TxnPhase {
 	for mutationIndex, index := range p.partIndexes[len(p.txn.Conditions):] {
 		switch source := prepared[index]; p.txn.Mutations[mutationIndex].Kind {
 		case pb.Mutation_KIND_INCREMENT:
+			isKey := func(key []byte) bool { return bytes.Equal(key, p.txn.Mutations[mutationIndex].Key) }
+			if phase.WithheldCounterCount > 0 || slices.ContainsFunc(source.GetParticipant().GetCounterKeys(), isKey) {
+				phase.WithheldCounterCount++
+			}
 			if index != homeIndex {
 				merged.Counters, source.Counters = append(merged.Counters, source.Counters[0]), source.Counters[1:]
 				phase.CounterIndexes = append(phase.CounterIndexes, counterCount)

@@ -45,6 +45,7 @@ func newTestNode(t require.TestingT) *testNode {
 		t: t, scheduler: sim.NewScheduler(1), table: txntable.NewApplied(nil),
 		evaluator: kv.NewEvaluator(1, kv.Base{Retries: &kv.RetryTable{}}),
 	}
+	n.evaluator.SetClusterVersion(ids.MaxClusterVersion)
 	n.service = New(Options{
 		Runtime: n.scheduler.NewProcess("node"), Queues: budget.NewPool(64 << 20), Execute: n.executeRequests,
 		CountWithheld:  func([]byte, int) {},

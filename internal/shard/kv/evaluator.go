@@ -68,6 +68,7 @@ type Evaluator struct {
 	clusterVersion ids.ClusterVersion
 	retries        *RetryTable
 	txns           *txntable.Table
+	contentions    contentionTable
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
@@ -170,6 +171,7 @@ func (e *Evaluator) FinishEntry(control []byte) []byte { return e.entry.finish(c
 
 // Trim frees the buffers that a burst of writes has grown.
 func (e *Evaluator) Trim() {
+	e.contentions = nil
 	e.entry.effects, e.entry.results, e.staged, e.conflictValues.index = nil, nil, nil, nil
 	if e.records.isEmpty() {
 		e.records = newOverlay()

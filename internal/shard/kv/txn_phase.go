@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -109,68 +108,8 @@ func (e *Evaluator) stagePhase(write *Write, response *pb.Response) (reservation
 		setRejection(failure, response)
 		return nil
 	}
-	counters := response.Counters
-	for index := range write.mutations {
-		// A caller that has heard a commit expects its increment in the next result, although its release may be late.
-		if lock := reservations[index]; lock != nil {
-			counters[0] += e.txns.SumReservations(lock.Key)
-			lock.Value = strconv.AppendInt(nil, counters[0], 10)
-		}
-		if write.mutations[index].kind == pb.Mutation_KIND_INCREMENT {
-			counters = counters[1:]
-		}
-	}
+	e.estimateReservedCounters(write, reservations, response.Counters)
 	return reservations
-}
-
-// findReservations returns a lock for each increment that may share its key with those of other attempts now.
-// It must have a bound, be the only operation on its key, and involve no TTL.
-func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statepb.TxnLock) {
-	if write.phase.Kind == pb.TxnPhase_KIND_COMMIT && write.phase.MinVersion == 0 {
-		return nil // A transaction in one partition returns exact counters.
-	}
-	operandIndex := len(write.conditions) - 1
-	for index := range write.mutations {
-		m := &write.mutations[index]
-		if m.readsRecord() {
-			operandIndex++
-		}
-		if !m.hasMin && !m.hasMax || m.ttlMs != 0 || write.countOperations(m.hashedKey) > 1 {
-			continue
-		}
-		current := e.getRecord(m.hashedKey, &write.operands[operandIndex])
-		if len(current.value) > maxCounterBytes { // A release reads its counters again, and bypasses admission.
-			continue
-		}
-		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.delta}
-		if m.hasMin {
-			lock.Min = new(m.min)
-		}
-		if m.hasMax {
-			lock.Max = new(m.max)
-		}
-		if value, isCounter := current.parseCounter(); isCounter && current.expiry == 0 && e.txns.CanReserve(lock, value) {
-			if reservations == nil {
-				reservations = map[int]*statepb.TxnLock{}
-			}
-			reservations[index] = lock
-		}
-	}
-	return reservations
-}
-
-func (w *Write) countOperations(key hashedKey) (count int) {
-	for index := range w.conditions {
-		if w.conditions[index].equals(key) {
-			count++
-		}
-	}
-	for index := range w.mutations {
-		if w.mutations[index].equals(key) {
-			count++
-		}
-	}
-	return count
 }
 
 // lockStaged logs the intent of a prepare.
@@ -230,6 +169,9 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 		})
 	}
 	response.Counters = insertElements(response.Counters, phase.Prepared.GetCounters(), phase.CounterIndexes)
+	if e.clusterVersion.Allows(ids.FeatureWithheldCounters) {
+		response.Counters = response.Counters[:countExactCounters(write, reservations, len(response.Counters))]
+	}
 	response.Records = insertElements(response.Records, phase.Prepared.GetRecords(), phase.RecordIndexes)
 	for index, read := range response.Records {
 		if read.Version == pendingVersion { // The request may own read.

@@ -65,12 +65,18 @@ func (l HeldLock) blocksRead(logTime ids.Timestamp) bool {
 }
 
 // IsLocked reports whether key has a lock of any mode.
-func (t *Table) IsLocked(key []byte) (isLocked bool) {
+func (t *Table) IsLocked(key []byte) bool {
+	_, isLocked := t.FindLock(key)
+	return isLocked
+}
+
+// FindLock returns one of the locks of key. They all have the same mode.
+func (t *Table) FindLock(key []byte) (first HeldLock, isLocked bool) {
 	t.VisitLocks(key, func(lock HeldLock) bool {
-		isLocked = bytes.Equal(lock.Key, key)
+		first, isLocked = lock, bytes.Equal(lock.Key, key)
 		return false
 	})
-	return isLocked
+	return first, isLocked
 }
 
 // AddWriteBlockers adds the intents that keep key from being written.
