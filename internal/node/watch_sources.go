@@ -44,17 +44,20 @@ func (n *Node) sendWatchQuery(to ids.NodeID, query *peerpb.WatchQuery) bool {
 	switch {
 	case to == n.shared.NodeID:
 		n.answerWatchQuery(to, query)
-	case n.fence.Load().ExcludesNode(to):
+	case n.fence.Load().ExcludesNode(to) || n.directory.IsNodeRemoved(to):
 		n.watches.ReceiveReply(&peerpb.WatchReply{Id: query.Id, Status: peerpb.WatchReply_STATUS_ABSENT})
-	default:
-		return !n.shared.Peers.IsDown(to) && n.sendWithPing(to, &peerpb.Message{WatchQuery: query})
+	default: // A cursor can name any node, and the transport keeps a peer for each.
+		return n.directory.GetAddress(to) != "" && !n.shared.Peers.IsDown(to) && n.sendWithPing(to, &peerpb.Message{WatchQuery: query})
 	}
 	return true
 }
 
 func (n *Node) answerWatchQuery(from ids.NodeID, query *peerpb.WatchQuery) {
 	done := func(reply *peerpb.WatchReply) {
-		if reply.Id = query.Id; from == n.shared.NodeID {
+		if len(reply.LockHolders) > 0 {
+			n.gateway.Transactions.Sweeper.ResolveOverdue(reply.LockHolders)
+		}
+		if reply.Id, reply.LockHolders = query.Id, nil; from == n.shared.NodeID {
 			n.watches.ReceiveReply(reply)
 		} else {
 			n.sendWithPing(from, &peerpb.Message{WatchReply: reply})

@@ -66,7 +66,7 @@ func (b *changeBatch) releaseReply() {
 
 // selectEvents returns the encoded events that follow p, in log order. The result is shared, and has no spare capacity.
 func (b *changeBatch) selectEvents(p positions) []byte {
-	if len(p) > 1 || p[0].index == 0 {
+	if len(p) > 1 {
 		return b.searchEvents(p)
 	}
 	if last := &b.selectedPosition; last.index != p[0].index || !bytes.Equal(last.Start, p[0].Start) || !bytes.Equal(last.End, p[0].End) {

@@ -15,6 +15,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
@@ -96,6 +97,14 @@ func (c cursorCodec) encode(buffer []byte, p positions) []byte {
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Update(c.seed, crc32.IEEETable, encoded))
 }
 
+// countPositions returns at least the number of positions that decode would allocate.
+func countPositions(encoded []byte) (count int) {
+	for range rpc.ListFields(encoded[:max(len(encoded)-crc32.Size, 0)]) {
+		count++
+	}
+	return count
+}
+
 // decode returns nil unless encode can have returned encoded. An empty cursor is that of a new watch.
 func (c cursorCodec) decode(encoded []byte) (decoded positions) {
 	if len(encoded) == 0 {
@@ -107,6 +116,7 @@ func (c cursorCodec) decode(encoded []byte) (decoded positions) {
 		cursor.UnmarshalVT(encoded[:length]) != nil {
 		return nil
 	}
+	decoded = slices.Grow(decoded, len(cursor.Positions))
 	for count, stored := range cursor.Positions {
 		next := position{Range: c.watched, index: ids.Index(stored.Index), nodeIDs: stored.NodeIds}
 		if count > 0 {

@@ -4,8 +4,9 @@
 // applies to every subscription whose position it covers. Replicas so keep no state for a watcher, a
 // lost or late reply is harmless, and a split, a move or a failover only changes who answers the next poll.
 //
-// All subscriptions to one shard share its feeds: one for those that start, one for those that
-// catch up, and one for those that follow the end of the log. Each feed has one query in flight.
+// Subscriptions share the replies of a feed. A shard has one for those that follow the end of its
+// log, and one for those that catch up. Each range in which watches start has its own.
+// Whatever waits or fails for one position delays only the subscriptions at that position.
 //
 // A watcher that does not keep up is unsubscribed, and later continues from the log.
 package watch
@@ -25,8 +26,12 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
-// maxCursorBytes is enough for the positions of 10,000 shards.
-const maxCursorBytes = 1 << 20
+const (
+	// maxCursorBytes is enough for the positions of 10,000 shards.
+	maxCursorBytes = 1 << 20
+	// watcherBytes is the memory of a Watcher with one position, and positionBytes that of each further one.
+	watcherBytes, positionBytes = 2 << 10, 768
+)
 
 // Options connects a Hub to its node.
 type Options struct {
@@ -50,25 +55,34 @@ type Hub struct {
 	feeds map[feedKey]*feed
 	// queries has those in flight, by ID.
 	queries map[uint64]sentQuery
+	reads   readBudget
+	// silentNodes has the time of each one's next probe.
+	silentNodes map[ids.NodeID]time.Duration
+	// lastSequence is the highest subscription.sequence.
+	lastSequence uint64
 
 	// changes is the reply that is being applied, and responseCount the number of its responses.
-	changes       changeBatch
-	responseCount int
+	changes          changeBatch
+	responseCount    int
+	advancedWatchers []*Watcher
 	// readyStreams have a batch, and a call that waits for it.
 	readyStreams               []*Stream
 	cursorBuffer, eventsBuffer []byte
 }
 
-type sentQuery struct {
-	feed *feed
-	node ids.NodeID
-}
-
 // NewHub returns a Hub without watchers.
 func NewHub(options Options) *Hub {
-	h := &Hub{Options: options, feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}}
-	h.queue = env.NewBatchQueue(options.Runtime, h.deliverBatches)
+	h := &Hub{Options: options, feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}, silentNodes: map[ids.NodeID]time.Duration{}}
+	h.queue = env.NewBatchQueue(options.Runtime, func() {
+		h.reads.admitReads()
+		h.deliverBatches()
+	})
 	return h
+}
+
+// EstimateBytes returns the memory that Open would take for request, beside events. It decodes nothing.
+func EstimateBytes(request *pb.WatchRequest) int {
+	return watcherBytes + request.SizeVT() + max(countPositions(request.Cursor)-1, 0)*positionBytes
 }
 
 // Open returns a watcher, which starts with Stream.Add, or with its first Next. request must not change. An error is a gRPC status.
@@ -98,28 +112,16 @@ func (h *Hub) Open(request *pb.WatchRequest) (*Watcher, error) {
 func (h *Hub) ReceiveReply(reply *peerpb.WatchReply) {
 	h.queue.Post(func() {
 		if sent, isInFlight := h.queries[reply.Id]; isInFlight {
-			sent.feed.receiveReply(sent.node, reply)
+			delete(h.silentNodes, sent.receiver)
+			sent.receiveReply(sent.receiver, reply)
+		} else {
+			delete(h.silentNodes, ids.NodeID(reply.Id))
 		}
 	})
 }
 
 func (h *Hub) postAfter(delay time.Duration, task func()) (cancel func()) {
 	return h.Runtime.After(delay, func() { h.queue.Post(task) })
-}
-
-// assignFeed moves s to the feed with key.
-func (h *Hub) assignFeed(s *subscription, key feedKey) {
-	f := h.feeds[key]
-	if f == nil {
-		f = &feed{hub: h, feedKey: key, cancelHedge: func() {}, source: source{queryDuration: maxHedgeDelay}}
-		if h.feeds[key] = f; s.feed != nil {
-			f.source = s.feed.source
-		}
-		h.queue.Post(f.sendQuery)
-	}
-	if s.feed != f {
-		s.feed, f.subscriptions, f.isSorted = f, append(f.subscriptions, s), false
-	}
 }
 
 // encodeResponse copies events, which are encoded.

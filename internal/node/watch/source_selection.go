@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 const (
@@ -75,22 +74,4 @@ func (f *feed) listCandidates(p position) []ids.NodeID {
 		nodes = append(nodes, ids.NodeID(node))
 	}
 	return nodes
-}
-
-// hedgeQuery sends query, if it is still in flight, to the other candidates for oldest.
-func (f *feed) hedgeQuery(query *peerpb.WatchQuery, oldest position) {
-	h := f.hub
-	if _, isInFlight := h.queries[query.Id]; !isInFlight {
-		return
-	}
-	oldest.Start = query.Key
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(f.listCandidates(oldest)))) {
-		if node == 0 || node == f.node {
-			continue
-		}
-		hedge := query.CloneVT()
-		if hedge.Id = h.Runtime.Uint64(); h.SendQuery(node, hedge) {
-			h.queries[hedge.Id], f.hedgeIDs = sentQuery{f, node}, append(f.hedgeIDs, hedge.Id)
-		}
-	}
 }

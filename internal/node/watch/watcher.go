@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -40,6 +41,10 @@ type Watcher struct {
 	isBlocked bool
 	// isEnded means that no update follows.
 	isEnded bool
+	// hasAdvanced means that Hub.advancedWatchers has the watcher.
+	hasAdvanced bool
+	// readRound is that of its last read in the readBudget.
+	readRound uint64
 
 	// Exactly one of these is set. subscriptions is in key order.
 	subscriptions []*subscription
@@ -67,6 +72,22 @@ type subscription struct {
 	positions positions
 	progress  progress
 	search    sourceSearch
+	// sequence orders the times at which subscriptions joined their feeds, or last advanced.
+	sequence uint64
+	// retryTime is zero unless the last pass of a search for changes has failed.
+	retryTime time.Duration
+}
+
+func (s *subscription) getIndex() ids.Index {
+	if len(s.positions) == 1 {
+		return s.positions[0].index
+	}
+	return s.positions.getOldest().index
+}
+
+// findShard uses the node's routes, which only group the subscriptions, and may be stale.
+func (s *subscription) findShard() ids.ShardID {
+	return s.watcher.hub.Routes.Lookup(s.positions.getOldest().Start).GetShard().ShardID()
 }
 
 // Next is for a watcher that has a call to itself, and is not added to a Stream. It calls receiver, which must not block, with
@@ -144,14 +165,12 @@ func (w *Watcher) subscribe() {
 	w.suspendedAt = nil
 }
 
-// joinFirstFeed uses the node's routes, which only group the subscriptions, and may be stale.
 func (s *subscription) joinFirstFeed() {
-	h, oldest := s.watcher.hub, s.positions.getOldest()
-	key := feedKey{h.Routes.Lookup(oldest.Start).GetShard().ShardID(), peerpb.WatchQuery_KIND_CATCH_UP}
-	if oldest.index == 0 {
-		key.kind = s.watcher.startKind
+	if w, oldest := s.watcher, s.positions.getOldest(); oldest.index == 0 {
+		w.hub.assignFeed(s, feedKey{kind: w.startKind, start: string(oldest.Start), end: string(oldest.End)})
+	} else {
+		w.hub.assignFeed(s, feedKey{kind: peerpb.WatchQuery_KIND_CATCH_UP, shard: s.findShard()})
 	}
-	h.assignFeed(s, key)
 }
 
 // splitAt leaves s the keys before boundary, and returns a subscription to the others, without a feed.
@@ -170,8 +189,7 @@ func (w *Watcher) joinSubscriptions() {
 	}
 	var last *subscription
 	w.subscriptions = slices.DeleteFunc(w.subscriptions, func(s *subscription) bool {
-		if last == nil || last.feed != s.feed || s.feed.kind != peerpb.WatchQuery_KIND_FOLLOW ||
-			last.positions.getOldest().index != s.positions.getOldest().index {
+		if last == nil || last.feed != s.feed || s.feed.kind != peerpb.WatchQuery_KIND_FOLLOW || last.getIndex() != s.getIndex() {
 			last = s
 			return false
 		}

@@ -87,21 +87,29 @@ const (
 	WatchReply_STATUS_ABSENT WatchReply_Status = 2
 	// Its log of the key has the complete changes only from a later index.
 	WatchReply_STATUS_TRUNCATED WatchReply_Status = 3
+	// The start must wait for the intents of barrier.
+	WatchReply_STATUS_LOCKED WatchReply_Status = 220
+	// A read barrier has shown that the shard's log ends before after_index.
+	WatchReply_STATUS_BEYOND_LOG WatchReply_Status = 221
 )
 
 // Enum value maps for WatchReply_Status.
 var (
 	WatchReply_Status_name = map[int32]string{
-		0: "STATUS_UNAVAILABLE",
-		1: "STATUS_SERVED",
-		2: "STATUS_ABSENT",
-		3: "STATUS_TRUNCATED",
+		0:   "STATUS_UNAVAILABLE",
+		1:   "STATUS_SERVED",
+		2:   "STATUS_ABSENT",
+		3:   "STATUS_TRUNCATED",
+		220: "STATUS_LOCKED",
+		221: "STATUS_BEYOND_LOG",
 	}
 	WatchReply_Status_value = map[string]int32{
 		"STATUS_UNAVAILABLE": 0,
 		"STATUS_SERVED":      1,
 		"STATUS_ABSENT":      2,
 		"STATUS_TRUNCATED":   3,
+		"STATUS_LOCKED":      220,
+		"STATUS_BEYOND_LOG":  221,
 	}
 )
 
@@ -129,18 +137,20 @@ func (x WatchReply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WatchReply_Status.Descriptor instead.
 func (WatchReply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_watch_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_protocol_peerpb_watch_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // WatchQuery asks a node for changes from the log of the shard that owned key after after_index.
 type WatchQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          WatchQuery_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=splitkv.peer.v1.WatchQuery_Kind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	AfterIndex    uint64                 `protobuf:"varint,4,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	Start         []byte                 `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind       WatchQuery_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=splitkv.peer.v1.WatchQuery_Kind" json:"kind,omitempty"`
+	Key        []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	AfterIndex uint64                 `protobuf:"varint,4,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	Start      []byte                 `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	End        []byte                 `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	// For a start: that of an earlier reply with STATUS_LOCKED.
+	Barrier       *WatchBarrier `protobuf:"bytes,220,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +227,66 @@ func (x *WatchQuery) GetEnd() []byte {
 	return nil
 }
 
+func (x *WatchQuery) GetBarrier() *WatchBarrier {
+	if x != nil {
+		return x.Barrier
+	}
+	return nil
+}
+
+// WatchBarrier names the intents that a start waits for: those that the shard had when the start first reached it.
+type WatchBarrier struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ShardId        uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ThroughVersion uint64                 `protobuf:"varint,2,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchBarrier) Reset() {
+	*x = WatchBarrier{}
+	mi := &file_internal_protocol_peerpb_watch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchBarrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchBarrier) ProtoMessage() {}
+
+func (x *WatchBarrier) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_watch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchBarrier.ProtoReflect.Descriptor instead.
+func (*WatchBarrier) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_watch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WatchBarrier) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *WatchBarrier) GetThroughVersion() uint64 {
+	if x != nil {
+		return x.ThroughVersion
+	}
+	return 0
+}
+
 type WatchReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -236,13 +306,16 @@ type WatchReply struct {
 	EventIndexes []uint64 `protobuf:"varint,10,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
 	// The entries through through_index have every change of the shard that committed before this time. Zero if unknown.
 	CompleteBeforeMicros int64 `protobuf:"varint,320,opt,name=complete_before_micros,json=completeBeforeMicros,proto3" json:"complete_before_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With STATUS_LOCKED. The replica's node takes lock_holders, and does not send them on.
+	Barrier       *WatchBarrier    `protobuf:"bytes,220,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	LockHolders   []*v1.LockHolder `protobuf:"bytes,221,rep,name=lock_holders,json=lockHolders,proto3" json:"lock_holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchReply) Reset() {
 	*x = WatchReply{}
-	mi := &file_internal_protocol_peerpb_watch_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_watch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +327,7 @@ func (x *WatchReply) String() string {
 func (*WatchReply) ProtoMessage() {}
 
 func (x *WatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_watch_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_watch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +340,7 @@ func (x *WatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
 func (*WatchReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_watch_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_peerpb_watch_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WatchReply) GetId() uint64 {
@@ -347,11 +420,25 @@ func (x *WatchReply) GetCompleteBeforeMicros() int64 {
 	return 0
 }
 
+func (x *WatchReply) GetBarrier() *WatchBarrier {
+	if x != nil {
+		return x.Barrier
+	}
+	return nil
+}
+
+func (x *WatchReply) GetLockHolders() []*v1.LockHolder {
+	if x != nil {
+		return x.LockHolders
+	}
+	return nil
+}
+
 var File_internal_protocol_peerpb_watch_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/peerpb/watch.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\"\x86\x02\n" +
+	"$internal/protocol/peerpb/watch.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\"\xc0\x02\n" +
 	"\n" +
 	"WatchQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
@@ -360,13 +447,17 @@ const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"\vafter_index\x18\x04 \x01(\x04R\n" +
 	"afterIndex\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\fR\x03end\"W\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\x128\n" +
+	"\abarrier\x18\xdc\x01 \x01(\v2\x1d.splitkv.peer.v1.WatchBarrierR\abarrier\"W\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_START\x10\x00\x12\x1b\n" +
 	"\x17KIND_START_WITH_RECORDS\x10\x01\x12\x11\n" +
 	"\rKIND_CATCH_UP\x10\x02\x12\x0f\n" +
-	"\vKIND_FOLLOW\x10\x03\"\xe7\x03\n" +
+	"\vKIND_FOLLOW\x10\x03\"R\n" +
+	"\fWatchBarrier\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
+	"\x0fthrough_version\x18\x02 \x01(\x04R\x0ethroughVersion\"\x8a\x05\n" +
 	"\n" +
 	"WatchReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12:\n" +
@@ -381,12 +472,16 @@ const file_internal_protocol_peerpb_watch_proto_rawDesc = "" +
 	"\x06events\x18\t \x01(\fR\x06events\x12#\n" +
 	"\revent_indexes\x18\n" +
 	" \x03(\x04R\feventIndexes\x125\n" +
-	"\x16complete_before_micros\x18\xc0\x02 \x01(\x03R\x14completeBeforeMicros\"\\\n" +
+	"\x16complete_before_micros\x18\xc0\x02 \x01(\x03R\x14completeBeforeMicros\x128\n" +
+	"\abarrier\x18\xdc\x01 \x01(\v2\x1d.splitkv.peer.v1.WatchBarrierR\abarrier\x12:\n" +
+	"\flock_holders\x18\xdd\x01 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\"\x88\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNAVAILABLE\x10\x00\x12\x11\n" +
 	"\rSTATUS_SERVED\x10\x01\x12\x11\n" +
 	"\rSTATUS_ABSENT\x10\x02\x12\x14\n" +
-	"\x10STATUS_TRUNCATED\x10\x03B7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\x10STATUS_TRUNCATED\x10\x03\x12\x12\n" +
+	"\rSTATUS_LOCKED\x10\xdc\x01\x12\x16\n" +
+	"\x11STATUS_BEYOND_LOG\x10\xdd\x01B7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_watch_proto_rawDescOnce sync.Once
@@ -401,23 +496,28 @@ func file_internal_protocol_peerpb_watch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_watch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_peerpb_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_peerpb_watch_proto_goTypes = []any{
 	(WatchQuery_Kind)(0),   // 0: splitkv.peer.v1.WatchQuery.Kind
 	(WatchReply_Status)(0), // 1: splitkv.peer.v1.WatchReply.Status
 	(*WatchQuery)(nil),     // 2: splitkv.peer.v1.WatchQuery
-	(*WatchReply)(nil),     // 3: splitkv.peer.v1.WatchReply
-	(*v1.Shard)(nil),       // 4: splitkv.v1.Shard
+	(*WatchBarrier)(nil),   // 3: splitkv.peer.v1.WatchBarrier
+	(*WatchReply)(nil),     // 4: splitkv.peer.v1.WatchReply
+	(*v1.Shard)(nil),       // 5: splitkv.v1.Shard
+	(*v1.LockHolder)(nil),  // 6: splitkv.v1.LockHolder
 }
 var file_internal_protocol_peerpb_watch_proto_depIdxs = []int32{
 	0, // 0: splitkv.peer.v1.WatchQuery.kind:type_name -> splitkv.peer.v1.WatchQuery.Kind
-	1, // 1: splitkv.peer.v1.WatchReply.status:type_name -> splitkv.peer.v1.WatchReply.Status
-	4, // 2: splitkv.peer.v1.WatchReply.shard:type_name -> splitkv.v1.Shard
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: splitkv.peer.v1.WatchQuery.barrier:type_name -> splitkv.peer.v1.WatchBarrier
+	1, // 2: splitkv.peer.v1.WatchReply.status:type_name -> splitkv.peer.v1.WatchReply.Status
+	5, // 3: splitkv.peer.v1.WatchReply.shard:type_name -> splitkv.v1.Shard
+	3, // 4: splitkv.peer.v1.WatchReply.barrier:type_name -> splitkv.peer.v1.WatchBarrier
+	6, // 5: splitkv.peer.v1.WatchReply.lock_holders:type_name -> splitkv.v1.LockHolder
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_watch_proto_init() }
@@ -431,7 +531,7 @@ func file_internal_protocol_peerpb_watch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_watch_proto_rawDesc), len(file_internal_protocol_peerpb_watch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

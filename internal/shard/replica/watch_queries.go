@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -30,17 +29,17 @@ type watchQueries struct {
 	isTimerSet  bool
 	flow        admission.Flow
 	marks       changefeed.MarkHistory
-	// The intents that preceded lease have at most leaseVersion.
-	lease        *statepb.WatchLease
-	leaseVersion ids.Version
 }
 
 type watchQuery struct {
 	*peerpb.WatchQuery
 	done     func(*peerpb.WatchReply)
 	deadline time.Duration
-	// isConfirmed means that the replica has applied all that was committed before a query that starts a watch.
+	// isConfirmed means that the replica has applied all that was committed before the query.
 	isConfirmed bool
+	// A start waits for the intents of barrier, which is nil until it is confirmed and leased, until holdEnd.
+	barrier *peerpb.WatchBarrier
+	holdEnd time.Duration
 }
 
 // HasChangesAfter reports whether the shard's log has, or will have, the entry that follows index.
@@ -55,16 +54,20 @@ func (r *Replica) HasChangesAfter(index ids.Index) (hasChanges, isTruncated bool
 func (r *Replica) ServeWatchQuery(query *peerpb.WatchQuery, done func(*peerpb.WatchReply)) {
 	r.queue.Post(func() {
 		q := &watchQuery{WatchQuery: query, done: done, deadline: r.shared.Runtime.Elapsed() + WatchQueryTimeout}
-		if r.closed || q.IsStart() && !r.watches.confirmStart(q) {
+		// The position of a catch-up comes from a client, and may be one that the log will not reach.
+		needsBarrier := q.IsStart() || q.Kind == peerpb.WatchQuery_KIND_CATCH_UP && ids.Index(q.AfterIndex) > r.applied.Entry.Index
+		if r.closed || needsBarrier && !r.watches.requestBarrier(q) {
 			done(&peerpb.WatchReply{})
 			return
 		}
-		r.watches.waiting = append(r.watches.waiting, q)
+		if r.watches.waiting = append(r.watches.waiting, q); q.IsStart() {
+			r.watches.requestLease(q)
+		}
 	})
 }
 
-// confirmStart asks for the lease and the read index that q needs. It reports whether the replica can get them.
-func (w *watchQueries) confirmStart(q *watchQuery) bool {
+// requestBarrier reports whether the replica can get a read index for q.
+func (w *watchQueries) requestBarrier(q *watchQuery) bool {
 	r := w.replica
 	barrier := func(index ids.Index) {
 		if q.isConfirmed = index != 0; !q.isConfirmed {
@@ -79,16 +82,7 @@ func (w *watchQueries) confirmStart(q *watchQuery) bool {
 	} else {
 		return false
 	}
-	if needed, isLeased := findLeasedRange(&r.applied.Applied, q.WatchQuery); !isLeased {
-		w.sendRenewal(&peerpb.WatchRenewal{AddsRange: true, Start: needed.Start, End: needed.End})
-	}
 	return true
-}
-
-// findLeasedRange returns the shard's part of query's range, and whether the lease covers that.
-func findLeasedRange(applied *statemachine.Applied, query *peerpb.WatchQuery) (_ keys.Range, isLeased bool) {
-	part := applied.Shard.Range().Intersect(keys.Range{Start: query.Start, End: query.End})
-	return part, len(changefeed.ListRanges(applied.WatchLease, part).ListGaps(part)) == 0
 }
 
 func (w *watchQueries) sendRenewal(renewal *peerpb.WatchRenewal) {
@@ -131,6 +125,10 @@ func (w *watchQueries) advance() {
 func (w *watchQueries) serveChanges(q *watchQuery) bool {
 	r := w.replica
 	source, after := changefeed.NewSource(&r.applied.Applied, r.group.log), ids.Index(q.AfterIndex)
+	if after > source.Through && source.IsRunning && q.isConfirmed {
+		q.done(&peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_BEYOND_LOG})
+		return true
+	}
 	if after > source.Through || after == source.Through && source.IsRunning && q.Kind == peerpb.WatchQuery_KIND_FOLLOW {
 		return false
 	}
@@ -149,54 +147,6 @@ func (w *watchQueries) serveChanges(q *watchQuery) bool {
 
 func (w *watchQueries) submitCostlyRead(read func()) {
 	w.replica.shared.ReadSchedulers[costlyReads].Submit(&w.flow, func() (isDone bool) { read(); return true })
-}
-
-// hasUnorderedIntent reports whether part may have an intent from before the lease. Later writes
-// may have passed that, so the records would show a state that the partition never had.
-func (w *watchQueries) hasUnorderedIntent(part keys.Range) bool {
-	applied := &w.replica.applied
-	if w.lease != applied.WatchLease {
-		w.lease, w.leaseVersion = applied.WatchLease, applied.LastVersion
-	}
-	for intent := range applied.Txns.IteratePendingWrites(part) {
-		if ids.Version(intent.Version) <= w.leaseVersion {
-			return true
-		}
-	}
-	return false
-}
-
-// serveStart reports whether it has taken q.
-func (w *watchQueries) serveStart(q *watchQuery) bool {
-	if part, isLeased := findLeasedRange(&w.replica.applied.Applied, q.WatchQuery); !isLeased || !q.isConfirmed ||
-		q.Kind == peerpb.WatchQuery_KIND_START_WITH_RECORDS && w.hasUnorderedIntent(part) {
-		return false
-	}
-	// The apply queue has the state that matches a snapshot.
-	a := w.replica.applier
-	a.queue.Post(func() {
-		_, isLeased := findLeasedRange(&a.Applied, q.WatchQuery)
-		reply := changefeed.NewReply(a.Shard, q.WatchQuery, a.Entry.Index)
-		reply.CompleteBeforeMicros = int64(changefeed.GetCompleteBefore(&a.Applied, w.replica.shared.Host.GetClusterVersion()))
-		if reply.LogTimeMicros, reply.IsCurrent = int64(a.LogTime), true; !isLeased || a.IsFrozen() {
-			q.done(&peerpb.WatchReply{})
-		} else if q.Kind == peerpb.WatchQuery_KIND_START {
-			q.done(reply)
-		} else if snapshot, err := a.store.Snapshot(); err != nil {
-			q.done(&peerpb.WatchReply{})
-		} else {
-			w.submitCostlyRead(func() {
-				defer snapshot.Close()
-				snapshot.VisitsDeletions = true
-				if err := changefeed.AddRecords(reply, snapshot); err != nil {
-					w.replica.handleStoreError(err)
-					reply = &peerpb.WatchReply{}
-				}
-				q.done(reply)
-			})
-		}
-	})
-	return true
 }
 
 func (w *watchQueries) close() {

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+func newPartitionWatch(key string, includeExisting bool) *pb.WatchRequest {
+	partition := keys.GetPartitionRange([]byte(key))
+	return &pb.WatchRequest{Start: partition.Start, End: partition.End, IncludeExisting: includeExisting}
+}
+
+func (s *scenario) openWatch(gateway *Machine, request *pb.WatchRequest) *Watcher {
+	w := s.NewWatcher(request)
+	w.Gateway = gateway
+	w.Connect()
+	return w
+}
+
+// requirePromptWatches starts a watch of key's partition, and resumes it. Each must report a write of key at once.
+func (s *scenario) requirePromptWatches(gateway *Machine, key string) {
+	const limit = 100 * time.Millisecond
+	w := s.openWatch(gateway, newPartitionWatch(key, true))
+	s.True(s.RunUntil(func() bool { return w.IsEstablished }, limit), "the watch has not started")
+	for _, value := range []string{"started", "resumed"} {
+		s.executeUnrecordedThrough(s.leader, NewPut(key, value))
+		if value == "resumed" {
+			w.Connect()
+		}
+		s.requireEventWithin(limit, w, pb.WatchEvent_KIND_PUT, key, value)
+		w.Disconnect()
+	}
+}
+
+// The coordinator's release never arrives. The lease precedes the transaction.
+func TestWatchStartsAfterAcknowledgedTransaction(t *testing.T) {
+	runTxnScenarios(t, map[string]bool{"with records": true, "without": false}, func(s txnScenario, includeExisting bool) {
+		s.establishWatch(s.other, &pb.WatchRequest{IncludeExisting: true})
+		s.holdRelease()
+		start := s.Elapsed()
+		w := s.establishWatch(s.other, newPartitionWatch(leftSeat, includeExisting))
+		s.Less(s.Elapsed()-start, 1500*time.Millisecond, "the start has not resolved the intent")
+		if includeExisting {
+			s.requireEventWithin(0, w, pb.WatchEvent_KIND_EXISTING, leftSeat, "first")
+		}
+		eventCount := len(w.Events)
+		checkWatchers(s.Cluster, w)
+		s.Len(w.Events, eventCount)
+	})
+}
+
+func TestStartsThatWaitForLockDelayNoOtherWatch(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		s.holdRelease()
+		s.RunFor(100 * time.Millisecond)
+		var blocked []*Watcher
+		for index := range 20 {
+			request := newPartitionWatch(leftSeat, true)
+			request.End = fmt.Append([]byte(leftSeat), index)
+			blocked = append(blocked, s.openWatch(s.other, request))
+		}
+		s.RunFor(10 * time.Millisecond)
+		s.requirePromptWatches(s.other, "z#free")
+		s.False(blocked[0].IsEstablished)
+		checkWatchers(s.Cluster, blocked...)
+	})
+}
+
+func forgeWatchRequest(position *statepb.WatchCursor_Position) *pb.WatchRequest {
+	encoded, _ := (&statepb.WatchCursor{Positions: []*statepb.WatchCursor_Position{position}}).MarshalVT() // cannot fail
+	checksum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%x   false%s", clusterID, encoded))
+	return &pb.WatchRequest{Cursor: binary.LittleEndian.AppendUint32(encoded, checksum)}
+}
+
+func TestUnservableCursorsAreRefusedAndDelayNoOtherWatch(t *testing.T) {
+	type variant struct {
+		firstIndex  uint64
+		refusalTime time.Duration
+	}
+	runScenarios(t, map[string]variant{
+		"beyond the log":                       {1_000_000, time.Second},
+		"before the lease, beside a dead node": {1, 90 * time.Second},
+	}, func(s *scenario, v variant) {
+		for range 10 {
+			s.put(leftKey, "before the lease")
+		}
+		s.establishWatch(s.leader, &pb.WatchRequest{}).Disconnect()
+		s.spare.Kill()
+		var refused []*Watcher
+		for index := range uint64(8) {
+			position := &statepb.WatchCursor_Position{Index: v.firstIndex + index, NodeIds: []uint64{uint64(s.spare.ID), 1000 + index}}
+			refused = append(refused, s.openWatch(s.follower, forgeWatchRequest(position)))
+		}
+		for round := range 5 {
+			s.RunFor(100 * time.Millisecond)
+			s.requirePromptWatches(s.follower, fmt.Sprint("z#", round))
+		}
+		for _, w := range refused {
+			s.RunUntil(func() bool { return w.Err != nil }, v.refusalTime)
+			s.Equal(codes.OutOfRange, status.Code(w.Err), "%v", w.Err)
+		}
+	}, withNodeCount(4), withUniformDisks)
+}
