@@ -91,6 +91,8 @@ func (s *Server) admitStream(service any, stream grpc.ServerStream, info *grpc.S
 	charged := chargedStream{stream, receiver.receiveSingle}
 	if info.IsClientStream {
 		charged.receive = receiver.receiveNext
+	} else if info.FullMethod == pb.Watch_Watch_FullMethodName {
+		charged.receive = receiver.receiveWatchRequest
 	}
 	return s.auditCall(ctx, info.FullMethod, nil, func() error { return handle(service, charged) })
 }

@@ -14,20 +14,12 @@ import (
 	"github.com/finchline/splitkv/internal/node/watch"
 )
 
-// sharedWatchBytes is the memory of a watch beside its request and its events.
-const sharedWatchBytes = 2 << 10
-
 // watchMultiplexer serves one call of WatchMany. The handler's goroutine owns it.
 type watchMultiplexer struct {
 	server  *Server
 	conn    grpcBatchConn
 	stream  *watch.Stream
-	watches map[uint64]sharedWatch
-}
-
-type sharedWatch struct {
-	*watch.Watcher
-	memoryBytes int
+	watches map[uint64]chargedWatch
 }
 
 func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
@@ -37,7 +29,7 @@ func (w *watchService) WatchMany(stream pb.Watch_WatchManyServer) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(w.server.draining, cancel)()
-	m := &watchMultiplexer{w.server, grpcBatchConn{stream, getCaller(ctx)}, w.server.options.NewWatchStream(), map[uint64]sharedWatch{}}
+	m := &watchMultiplexer{w.server, grpcBatchConn{stream, getCaller(ctx)}, w.server.options.NewWatchStream(), map[uint64]chargedWatch{}}
 	defer m.closeAll()
 	batches := make(chan []watch.Update, 1)
 	receiveBatch := func(updates []watch.Update) { batches <- updates }
@@ -101,20 +93,12 @@ func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest, recove
 	if failure := checkRecoveryEpoch(node, recoveryEpoch); failure != nil {
 		return status.Error(codes.Unavailable, failure.Message)
 	}
-	watcher, err := m.server.openWatch(m.conn.caller, request)
+	w, err := m.server.openChargedWatch(m.conn.caller, request, len(m.watches) == 0)
 	if err != nil {
 		return err
 	}
-	w := sharedWatch{watcher, sharedWatchBytes + request.SizeVT()}
-	// The call's own charge covers one watch.
-	if len(m.watches) == 0 {
-		w.memoryBytes = 0
-	} else if !m.conn.caller.streams.TryAdd(w.memoryBytes) {
-		watcher.Close()
-		return errTooManyStreams
-	}
 	m.watches[id] = w
-	m.stream.Add(watcher, id)
+	m.stream.Add(w.Watcher, id)
 	return nil
 }
 
@@ -122,8 +106,7 @@ func (m *watchMultiplexer) openWatch(id uint64, request *pb.WatchRequest, recove
 func (m *watchMultiplexer) closeWatch(id uint64) {
 	if w, isOpen := m.watches[id]; isOpen {
 		delete(m.watches, id)
-		m.conn.caller.streams.Add(-w.memoryBytes)
-		w.Close()
+		w.close()
 	}
 }
 
