@@ -78,7 +78,8 @@ func (x *expiryLogger) findExpiryMark() ids.Timestamp {
 // advance follows the applied lease, and keeps the timer running while there is work.
 func (x *expiryLogger) advance() {
 	applied := &x.leader.replica.applied
-	if x.lease != applied.WatchLease {
+	// The entries of earlier terms may have records with a TTL, which only a scan finds.
+	if x.lease != applied.WatchLease && !x.leader.holds.contains(holdEarlierTerms) {
 		if applied.WatchLease.GetSinceIndex() != x.lease.GetSinceIndex() {
 			x.indexed = nil
 		}
