@@ -100,7 +100,7 @@ func TestOlderReleaseCannotJoinUpgradedCluster(t *testing.T) {
 			n.Directory().Join(&pb.Node{Address: "old"}, 1, nil, func(_ ids.NodeID, _ []byte, err error) { refusal = err })
 		})
 		s.WaitUntil("the join is refused", func() bool { return refusal != nil })
-		s.ErrorContains(refusal, "knows cluster version 1, but the cluster requires 3")
+		s.ErrorContains(refusal, "knows cluster version 1, but the cluster requires 4")
 	})
 }
 

@@ -9,7 +9,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -190,4 +192,24 @@ func TestResultOfAnotherCallerIsHidden(t *testing.T) {
 	}
 	allowed := security.Identity{Prefixes: allowedPrefixes}.ListAllowedKeys()
 	require.Same(t, foreignResult, newPlainResponse(1, kv.PlainResponse{Conflict: secret}).hideForeignResult(allowed).response.GetFailure())
+}
+
+func TestProbeCarriesPrefixesOfItsCertificate(t *testing.T) {
+	for version, expectedCount := range map[ids.ClusterVersion]int{ids.ClusterVersion3: 0, ids.ClusterVersion4: len(allowedPrefixes)} {
+		authority, node := securitytest.NewAuthority(t), newFakeNode()
+		server := startServer(t, node, authority.Node, func(s *Server) {
+			s.options.GetIdentity = func() rpc.Identity {
+				return rpc.Identity{ClusterID: testIdentity.ClusterID, NodeID: 1, ClusterVersion: version}
+			}
+		})
+		for kind, open := range streamKinds {
+			stream := open(t, server.address, authority.NewClientTLS(t, security.RoleReadWrite, allowedPrefixes...))
+			sendRequests(t, stream, &pb.Request{Load: &pb.LoadRequest{
+				ConditionalRecords: []*pb.Record{{Key: allowedKey}}, ExpectedVersions: []uint64{pb.ProbeVersion}, FencedPrefixes: [][]byte{{}},
+			}})
+			receiveResponses(t, stream, 1)
+			executed := node.listExecuted()
+			require.Len(t, executed[len(executed)-1].Load.FencedPrefixes, expectedCount, kind)
+		}
+	}
 }

@@ -133,7 +133,7 @@ func TestLoadRefusesNewerAndMalformedRecords(t *testing.T) {
 		message string
 	}{
 		{raftlog.Write{Shard: identityGroup, Metadata: newerIdentity}, "catalog has format version 4"},
-		{raftlog.Write{Shard: identityGroup, Metadata: newerDisk}, "the data directory needs cluster version 4"},
+		{raftlog.Write{Shard: identityGroup, Metadata: newerDisk}, "the data directory needs cluster version 5"},
 		{raftlog.Write{Shard: 2, Metadata: newerRecord}, "catalog has format version 2"},
 		{raftlog.Write{Shard: 2, Metadata: []byte{0xff}}, "decode catalog record of shard 2"},
 	} {
