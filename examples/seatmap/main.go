@@ -16,7 +16,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	seatPrefix = "seat/"
 	// resetEvent makes the browser clear its map, and reconnect without a cursor.
 	resetEvent = "event: reset\nid:\ndata:\n\n"
-	// A hold's value is its number of tickets. All three are in one partition, so one transaction can change them.
-	holdPrefix, counterKey, cursorKey = "floor#hold/", "floor#available", "floor#cursor"
 )
 
 //go:embed index.html
@@ -63,49 +60,25 @@ func streamSeats(store *client.Client, writer http.ResponseWriter, request *http
 	}
 }
 
-// returnExpiredHolds stores the watch's cursor in the transaction that returns the tickets. After a crash,
-// or beside a second copy of this program, each expiry therefore still counts once.
-func returnExpiredHolds(ctx context.Context, store *client.Client) error {
-	saved, err := store.Get(ctx, cursorKey)
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	for changes, err := range store.Watch(ctx, holdPrefix, client.PrefixEnd(holdPrefix), client.WatchOptions{Cursor: string(saved.Value)}) {
-		if err != nil {
-			return err
-		}
-		var ticketCount int64
-		for _, event := range changes.Events {
-			if count, err := strconv.ParseInt(string(event.Value), 10, 64); event.Kind == client.EventExpire && err == nil {
-				ticketCount += count
-			}
-		}
-		isUnchanged := client.IfAbsent()
-		if saved.Version != 0 {
-			isUnchanged = client.IfVersion(saved.Version)
-		}
-		result, err := store.Txn(ctx, []client.Op{client.OpPut(cursorKey, []byte(changes.Cursor), isUnchanged), client.OpIncrement(counterKey, ticketCount)})
-		if err != nil {
-			return err
-		}
-		saved.Version = result.Version
-	}
-	return nil
-}
-
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:7400", "comma-separated addresses of nodes")
 	address := flag.String("listen", "127.0.0.1:8080", "address of the web page")
+	unsoldCount := flag.Int64("recount", -1, "first set "+counterKey+" to this number of unsold tickets, less those that are held")
 	flag.Parse()
 	store, err := client.New(context.Background(), client.Config{Endpoints: strings.Split(*endpoints, ",")})
 	if err != nil {
 		log.Fatal(err)
 	}
+	if *unsoldCount >= 0 {
+		if err := recount(context.Background(), store, *unsoldCount); err != nil {
+			log.Fatalf("recount: %v", err)
+		}
+	}
 	go func() {
 		for ; ; time.Sleep(time.Second) {
 			err := returnExpiredHolds(context.Background(), store)
-			if errors.Is(err, client.ErrCursorTooOld) {
-				log.Fatalf("%v; recount %s from the holds and the orders, and delete %s", err, counterKey, cursorKey)
+			if errors.Is(err, errNeedsRecount) {
+				log.Fatalf("%v; pause the sale, and start again with -recount and the number of tickets that no order has", err)
 			}
 			log.Printf("resuming from the stored cursor: %v", err)
 		}

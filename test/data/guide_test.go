@@ -17,7 +17,8 @@ import (
 
 func TestGuideQuotesTheExamples(t *testing.T) {
 	removeTabs := strings.NewReplacer("\t", "").Replace
-	sources := removeTabs(readRepositoryFile(t, "examples/seats/main.go") + readRepositoryFile(t, "examples/seatmap/main.go"))
+	sources := removeTabs(readRepositoryFile(t, "examples/seats/main.go") + readRepositoryFile(t, "examples/seatmap/main.go") +
+		readRepositoryFile(t, "examples/seatmap/counter.go"))
 	excerpts := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(readRepositoryFile(t, "docs/guide.md"), -1)
 	require.NotEmpty(t, excerpts)
 	for _, excerpt := range excerpts {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -244,6 +245,7 @@ func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error
 	progress.TotalBytes.Store(r.spool.byteCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReplaceCount)
+	var expiredCount atomic.Int64
 	err := r.spool.visitBatches(func(records []*pb.Record, byteCount int) error {
 		group.Go(func() error {
 			for rest, end := records, keys.Successor(records[len(records)-1].Key); len(rest) > 0; {
@@ -253,10 +255,25 @@ func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error
 				}
 				rest = rest[response.LoadedCount:]
 			}
-			progress.add(len(records), byteCount)
+			skippedCount := countExpired(records, r.store.GetClusterTime())
+			expiredCount.Add(int64(skippedCount))
+			progress.add(len(records)-skippedCount, byteCount)
 			return nil
 		})
 		return ctx.Err()
 	})
-	return cmp.Or(group.Wait(), err)
+	if err = cmp.Or(group.Wait(), err); err == nil && expiredCount.Load() > 0 {
+		r.Notify(fmt.Sprintf("Warning: %d records of %s have expired since, and are not restored. "+
+			"No watch reports their expiries again, so recount each counter that they had lowered.", expiredCount.Load(), r.fence.Source))
+	}
+	return err
+}
+
+func countExpired(records []*pb.Record, now time.Time) (count int) {
+	for _, record := range records {
+		if record.ExpiresAtMicros != 0 && record.ExpiresAtMicros <= now.UnixMicro() {
+			count++
+		}
+	}
+	return count
 }
