@@ -67,7 +67,9 @@ type RejectedError struct {
 	Message string
 	// RetryDelay is the cluster's advice on when to try again; zero if it gave none.
 	RetryDelay time.Duration
-	cause      error
+	// LockedPartition is set with ReasonOverloaded if the request met a lock that stays until another shard serves again.
+	LockedPartition string
+	cause           error
 }
 
 func (e *RejectedError) Error() string { return "rejected: " + e.Message }
@@ -111,7 +113,10 @@ func convertOutcome(ctx context.Context, response *pb.Response) error {
 		cause = ErrSnapshotLost
 	}
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
-		return &RejectedError{Reason: failure.GetReason(), Message: failure.GetMessage(), RetryDelay: failure.RetryDelay(), cause: cause}
+		return &RejectedError{
+			Reason: failure.GetReason(), Message: failure.GetMessage(), RetryDelay: failure.RetryDelay(),
+			LockedPartition: string(failure.GetLockedPartition()), cause: cause,
+		}
 	}
 	return &UnknownError{Message: failure.GetMessage(), cause: cause}
 }

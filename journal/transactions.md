@@ -37,7 +37,7 @@ captured intent. Each node saves that union, and merges the intents into its sca
 transaction that committed after the snapshot may depend, through another partition, on a write that the snapshot lacks.
 
 **A reserved increment returns the stored value plus all reservations.** The stored value alone would omit the caller's own
-previous transaction, whose release may be late. For the same reason, a conflict is answered only after its reservations are released.
+previous transaction, whose release may be late. For the same reason, a conflict is answered only after its reservations are released. [Such values are now withheld](bug-loss-81-withheld-counters.md).
 
 ## What failed
 
@@ -100,5 +100,4 @@ With two cores, the CPU limits both, so three shards gain nothing. etcd has one 
 - A node that stops does not wait for its releases, so a rolling restart can delay a key by a second.
 - An abort takes about 250 bytes of the table for 11 s. Above 12,000 aborts/s in one shard, they would fill it. A coordinator that has heard the refusal could forget it at once.
 - The steps for one shard share frames and entries, but are separate requests: ten for a checkout.
-- A request that times out behind a lock is rejected as overloaded, so its client also slows its other requests to that shard.
 - `test/replay` and `test/stress` send no transaction across partitions. `test/faults` [does](promise-audit.md#audit-of-transactions-and-watches).

@@ -2301,6 +2301,11 @@ type Failure struct {
 	// With REASON_INVALID: the read continues a snapshot that no longer exists. Discard
 	// the records of its partition, and read that again. A unary call fails with ABORTED.
 	SnapshotLost bool `protobuf:"varint,7,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
+	// With REASON_OVERLOADED: the request waited for a lock. Other keys of the shard are not affected.
+	LockTimeout bool `protobuf:"varint,210,opt,name=lock_timeout,json=lockTimeout,proto3" json:"lock_timeout,omitempty"`
+	// With lock_timeout: the partition of a lock that cannot be resolved, because its
+	// transaction's home does not answer. No retry succeeds until that shard serves again.
+	LockedPartition []byte `protobuf:"bytes,211,opt,name=locked_partition,json=lockedPartition,proto3" json:"locked_partition,omitempty"`
 	// Only between nodes: some of the attempts whose locks the request met. It was not evaluated.
 	LockHolders []*LockHolder `protobuf:"bytes,50,rep,name=lock_holders,json=lockHolders,proto3" json:"lock_holders,omitempty"`
 	// With one of lock_holders: the write met no lock, but that attempt may precede it in a watched partition.
@@ -2386,6 +2391,20 @@ func (x *Failure) GetSnapshotLost() bool {
 		return x.SnapshotLost
 	}
 	return false
+}
+
+func (x *Failure) GetLockTimeout() bool {
+	if x != nil {
+		return x.LockTimeout
+	}
+	return false
+}
+
+func (x *Failure) GetLockedPartition() []byte {
+	if x != nil {
+		return x.LockedPartition
+	}
+	return nil
 }
 
 func (x *Failure) GetLockHolders() []*LockHolder {
@@ -4679,7 +4698,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vCommitOrder\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x1b\n" +
 	"\tshard_end\x18\x02 \x01(\fR\bshardEnd\x12#\n" +
-	"\rundecided_ids\x18\x03 \x03(\x06R\fundecidedIds\"\xf0\x04\n" +
+	"\rundecided_ids\x18\x03 \x03(\x06R\fundecidedIds\"\xc0\x05\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -4687,7 +4706,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\ttransient\x18\x04 \x01(\bR\ttransient\x12*\n" +
 	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
 	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\x12#\n" +
-	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\x129\n" +
+	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\x12\"\n" +
+	"\flock_timeout\x18\xd2\x01 \x01(\bR\vlockTimeout\x12*\n" +
+	"\x10locked_partition\x18\xd3\x01 \x01(\fR\x0flockedPartition\x129\n" +
 	"\flock_holders\x182 \x03(\v2\x16.splitkv.v1.LockHolderR\vlockHolders\x12.\n" +
 	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xe6\x01\n" +
 	"\x06Reason\x12\x16\n" +

@@ -662,7 +662,13 @@ func (m *Failure) CloneVT() *Failure {
 	r.ShardTimeMicros = m.ShardTimeMicros
 	r.ConflictValueLost = m.ConflictValueLost
 	r.SnapshotLost = m.SnapshotLost
+	r.LockTimeout = m.LockTimeout
 	r.Order = m.Order.CloneVT()
+	if rhs := m.LockedPartition; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LockedPartition = tmpBytes
+	}
 	if rhs := m.LockHolders; rhs != nil {
 		tmpContainer := make([]*LockHolder, len(rhs))
 		for k, v := range rhs {
@@ -2222,6 +2228,12 @@ func (this *Failure) EqualVT(that *Failure) bool {
 				return false
 			}
 		}
+	}
+	if this.LockTimeout != that.LockTimeout {
+		return false
+	}
+	if string(this.LockedPartition) != string(that.LockedPartition) {
+		return false
 	}
 	if !this.Order.EqualVT(that.Order) {
 		return false
@@ -4840,6 +4852,27 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x14
 		i--
 		dAtA[i] = 0x82
+	}
+	if len(m.LockedPartition) > 0 {
+		i -= len(m.LockedPartition)
+		copy(dAtA[i:], m.LockedPartition)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LockedPartition)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.LockTimeout {
+		i--
+		if m.LockTimeout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.LockHolders) > 0 {
 		for iNdEx := len(m.LockHolders) - 1; iNdEx >= 0; iNdEx-- {
@@ -7531,6 +7564,13 @@ func (m *Failure) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LockTimeout {
+		n += 3
+	}
+	l = len(m.LockedPartition)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Order != nil {
 		l = m.Order.SizeVT()
@@ -12395,6 +12435,60 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 			m.LockHolders = append(m.LockHolders, &LockHolder{})
 			if err := m.LockHolders[len(m.LockHolders)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LockTimeout = bool(v != 0)
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedPartition", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedPartition = append(m.LockedPartition[:0], dAtA[iNdEx:postIndex]...)
+			if m.LockedPartition == nil {
+				m.LockedPartition = []byte{}
 			}
 			iNdEx = postIndex
 		case 320:
@@ -21718,6 +21812,57 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.LockHolders[len(m.LockHolders)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LockTimeout = bool(v != 0)
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedPartition", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedPartition = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 320:
 			if wireType != 2 {

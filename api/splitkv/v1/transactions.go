@@ -118,6 +118,11 @@ func (p *TxnPhase) HasParticipantTTL() bool {
 // IsLocked reports whether the request met a lock. f may be nil.
 func (f *Failure) IsLocked() bool { return len(f.GetLockHolders()) > 0 }
 
+// IsShardOverload reports whether f, which may be nil, is a reason to send the whole shard less.
+func (f *Failure) IsShardOverload() bool {
+	return f.GetReason() == Failure_REASON_OVERLOADED && !f.LockTimeout
+}
+
 // NewOversizedReadsFailure returns the failure of a transaction that passes MaxTxnReadBytes.
 func NewOversizedReadsFailure() *Failure {
 	return &Failure{

@@ -149,7 +149,7 @@ func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
 func (c *call) SetWrite(write *kv.PreparedWrite) { c.write = write }
 
 func (c *call) Respond(response *pb.Response) {
-	c.returnLocalCredit(response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED)
+	c.returnLocalCredit(response.Failure.IsShardOverload())
 	if !response.Failure.IsLocked() || !c.waitForLocks(response) {
 		c.sendResponse(response)
 	}
@@ -185,7 +185,7 @@ func (c *call) RerouteAsLarge() {
 	c.size, c.isReclassified = max(c.size, admission.MinLargeWriteBytes), true
 	c.class, c.cost = admission.GetClass(c.Request(), c.size), int32(c.computeCost())
 	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
-		collector.reportWait(c.ID)
+		collector.ReportWait(c.ID)
 	}
 	c.Reroute()
 }

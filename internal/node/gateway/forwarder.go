@@ -141,7 +141,11 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 			calls[index] = pending.takeCall(int(id))
 		}
 	}
-	pending.markWaiting(reply.WaitingIds)
+	for _, c := range pending.markWaiting(reply.WaitingIds) {
+		if c.forwarder == 0 { // A relay's collector would send under the lock.
+			c.reportWait()
+		}
+	}
 	if pending.remaining == 0 {
 		f.removeLocked(pending)
 	}

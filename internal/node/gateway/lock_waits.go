@@ -21,11 +21,22 @@ func (c *call) waitForLocks(locked *pb.Response) bool {
 }
 
 func (c *call) describeForLockWaiter() transactions.Call {
-	described := transactions.Call{Request: c.Request(), Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom}
-	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
-		described.ReportWait = func() { collector.reportWait(c.ID) }
+	return transactions.Call{
+		Request: c.Request(), Deadline: c.GetDeadline(), Origin: c.responder, Respond: c.sendResponse, HasRoom: c.hasRoom, ReportWait: c.reportWait,
 	}
-	return described
+}
+
+// waitObserver is a Responder that counts the requests in flight, but not those that wait for a lock. ReportWait must not block.
+type waitObserver interface{ ReportWait(requestID uint64) }
+
+func (c *call) reportWait() {
+	responder := c.responder
+	for inDoubt, isWrapped := responder.(inDoubtResponder); isWrapped; inDoubt, isWrapped = responder.(inDoubtResponder) {
+		responder = inDoubt.next
+	}
+	if observer, isObserver := responder.(waitObserver); isObserver {
+		observer.ReportWait(c.ID)
+	}
 }
 
 // lockWaits has the IDs of those of a forward's requests that have met a lock, or have changed their class.
@@ -43,7 +54,8 @@ func (w *lockWaits) takeUnreported() (requestIDs []uint32) {
 	return requestIDs
 }
 
-func (c *replyCollector) reportWait(requestID uint64) {
+// ReportWait implements waitObserver.
+func (c *replyCollector) ReportWait(requestID uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.lockWaits.isWaiting(requestID) {
@@ -53,7 +65,8 @@ func (c *replyCollector) reportWait(requestID uint64) {
 	c.scheduleFlushLocked()
 }
 
-func (f *forward) markWaiting(requestIDs []uint32) {
+// markWaiting returns the unanswered calls among requestIDs.
+func (f *forward) markWaiting(requestIDs []uint32) (waiting []*call) {
 	for _, id := range requestIDs {
 		if f.isWaiting == nil {
 			f.isWaiting = make([]bool, len(f.calls))
@@ -61,8 +74,12 @@ func (f *forward) markWaiting(requestIDs []uint32) {
 		if int(id) < len(f.calls) {
 			f.returnCreditOnce(int(id))
 			f.isWaiting[id] = true
+			if c, isPending := f.calls[id].(*call); isPending {
+				waiting = append(waiting, c)
+			}
 		}
 	}
+	return waiting
 }
 
 func (f *forward) returnCreditOnce(index int) {

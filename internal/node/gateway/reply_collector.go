@@ -59,7 +59,7 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
-	if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
+	if response.Failure.IsShardOverload() {
 		c.refusalCount++
 	}
 	if !c.lockWaits.isWaiting(response.Id) {

@@ -1,6 +1,8 @@
 package transactions
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -11,6 +13,10 @@ const (
 	// An attempt that blocks a request at maxLockAge is aborted, unless it has committed.
 	// That takes two commits, so an abandoned lock delays others by less than 2 s.
 	maxLockAge = time.Second
+	// A lock of maxClaimedLockAge has outlasted its resolution, unless that has only just begun.
+	maxClaimedLockAge = 2 * time.Second
+	// A blocker outlasts the wait of its last call, so that the retry learns how long the resolution has taken.
+	blockerRetention = 2 * admission.MaxWait
 	// resubscribeInterval bounds the extra wait when a split or a snapshot replaces the table that would report the release.
 	resubscribeInterval = 20 * time.Millisecond
 	// A write can meet a lock that the replica has yet to apply. It runs again after unappliedDelay.
@@ -21,34 +27,65 @@ const (
 type blocker struct {
 	holder      *pb.LockHolder
 	suspensions []*suspension
-	// From resolveTime on, the waiter does not rely on the intent's coordinator. No call waits beyond endTime.
+	// From resolveTime on, the waiter does not rely on the intent's coordinator. The blocker is removed at endTime.
 	resolveTime, endTime time.Duration
-	isResolving          bool
-	cancelTimer          func()
+	// oldTime is when the lock reaches maxClaimedLockAge, and isOld is set once its waiters have dropped their claims.
+	oldTime time.Duration
+	isOld   bool
+	// resolutionStart is zero until the first resolution.
+	resolutionStart time.Duration
+	isResolving     bool
+	// At compactionLength, suspensions drops those that have ended.
+	compactionLength int
+	cancelTimer      func()
 }
 
-func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) {
+func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) *blocker {
 	b, now := w.blockers[getHolderKey(holder)], w.sender.Runtime.Elapsed()
 	if b == nil {
 		age := max(w.sender.GetClusterTime().Sub(holder.Attempt.StartTime()), 0)
-		b = &blocker{holder: holder, resolveTime: now + maxLockAge - age}
+		b = &blocker{holder: holder, resolveTime: now + maxLockAge - age, oldTime: now + maxClaimedLockAge - age, isOld: age >= maxClaimedLockAge}
 		w.blockers[getHolderKey(holder)] = b
 		w.subscribeToRelease(b)
 	}
-	b.suspensions, b.endTime = append(b.suspensions, waiting), now+admission.MaxWait
-	if mustAbort(waiting.call.Request.Txn.GetPhase(), holder.Attempt) {
+	b.addSuspension(waiting)
+	b.endTime = now + blockerRetention
+	if c := waiting.call; !c.mayHoldLocks() {
+		b.resolveTime = min(b.resolveTime, c.startTime+maxLockAge)
+	} else if attempt := c.getAttempt(); attempt != nil && attempt.ComparePriority(holder.Attempt) < 0 { // The wait could close a cycle.
 		// The holders of a shared lock usually finish by themselves, and one waiter would abort them all.
 		if b.resolveTime = min(b.resolveTime, now+resubscribeInterval); waiting.remainingCount == 1 {
 			b.resolveTime = now
 		}
 	}
 	w.resolveIfDue(b)
+	return b
 }
 
-// mustAbort reports whether the wait of phase, which may be nil, for holder could close a cycle.
-func mustAbort(phase *pb.TxnPhase, holder *pb.TxnAttempt) bool {
-	mayHoldLocks := phase.GetKind() == pb.TxnPhase_KIND_PREPARE || phase.GetMinVersion() != 0
-	return mayHoldLocks && phase.Attempt.ComparePriority(holder) < 0
+// addSuspension keeps the list within twice the calls that wait at once, however long the lock stays.
+func (b *blocker) addSuspension(added *suspension) {
+	if len(b.suspensions) > b.compactionLength {
+		b.suspensions = slices.DeleteFunc(b.suspensions, func(s *suspension) bool { return s.call == nil })
+		b.compactionLength = 2 * len(b.suspensions)
+	}
+	b.suspensions = append(b.suspensions, added)
+}
+
+func (b *blocker) isRemoved() bool { return b.suspensions == nil }
+
+// mayStay reports whether the lock's home may be unavailable.
+func (b *blocker) mayStay() bool { return b.isOld && !b.isRemoved() }
+
+func (w *LockWaiter) dropClaimsIfOld(b *blocker) {
+	if b.isOld || w.sender.Runtime.Elapsed() < b.oldTime {
+		return
+	}
+	b.isOld = true
+	for _, waiting := range b.suspensions {
+		if waiting.call != nil {
+			w.updateClaims(waiting.call)
+		}
+	}
 }
 
 func (w *LockWaiter) subscribeToRelease(b *blocker) {
@@ -60,12 +97,13 @@ func (w *LockWaiter) subscribeToRelease(b *blocker) {
 	}
 	b.cancelTimer = w.sender.postAfter(resubscribeInterval, func() {
 		switch {
-		case b.suspensions == nil:
+		case b.isRemoved():
 		case w.sender.Runtime.Elapsed() > b.endTime:
 			remove()
 		default:
 			w.subscribeToRelease(b)
 			w.resolveIfDue(b)
+			w.dropClaimsIfOld(b)
 		}
 	})
 }
@@ -74,7 +112,7 @@ func (w *LockWaiter) resolveIfDue(b *blocker) {
 	if b.isResolving || w.sender.Runtime.Elapsed() < b.resolveTime {
 		return
 	}
-	b.isResolving = true
+	b.isResolving, b.resolutionStart = true, cmp.Or(b.resolutionStart, w.sender.Runtime.Elapsed())
 	w.sender.resolveHolder(b.holder, func(response *pb.Response) {
 		if b.isResolving = false; isApplied(response) {
 			w.removeBlocker(b)
@@ -84,7 +122,7 @@ func (w *LockWaiter) resolveIfDue(b *blocker) {
 
 // removeBlocker may be called more than once.
 func (w *LockWaiter) removeBlocker(b *blocker) {
-	if b.suspensions != nil {
+	if !b.isRemoved() {
 		b.cancelTimer()
 		delete(w.blockers, getHolderKey(b.holder))
 		w.resumeCalls(b.suspensions)

@@ -3,18 +3,15 @@ package transactions
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// maxClaimWait keeps an abandoned lock from stopping the whole partition that its waiter has claimed.
-const maxClaimWait = 250 * time.Millisecond
-
 // claimTable prevents starvation. A hot counter or section always has some lock, so the earliest of the blocked
-// requests claims its keys, and a later prepare of one waits for it to finish, once before each execution.
+// requests claims its keys, and a later prepare of one waits for it to finish.
 // Earlier prepares pass, so claims follow the same order as waits for locks, and close no cycle.
+// A request behind a lock that may stay has no claim, or one unavailable home would stop the whole partition.
 // Only isEmpty is safe for concurrent use.
 type claimTable struct {
 	// claimants is keyed by user key, or by partition.
@@ -32,18 +29,15 @@ type claim struct {
 
 func (t *claimTable) isEmpty() bool { return t.count.Load() == 0 }
 
-// addClaims claims the keys of a transaction, and otherwise the partitions of holders.
-func (t *claimTable) addClaims(c *waitingCall, holders []*pb.LockHolder) {
+// addClaims claims the keys of a transaction, and otherwise the partitions of the call's blockers.
+func (t *claimTable) addClaims(c *waitingCall) {
 	if t.claims == nil {
 		t.claimants, t.claims = map[string]*waitingCall{}, map[*waitingCall]*claim{}
 	}
 	txn := c.Request.Txn
-	for _, holder := range holders {
-		if txn.GetPhase() == nil { // No attempt for which the call waits may wait for the call.
-			c.priority = max(c.priority, holder.Attempt.PriorityMicros+1)
-		}
-		if txn == nil {
-			t.addClaim(c, keys.Partition(holder.Participant.Key))
+	if txn == nil {
+		for _, b := range c.blockers {
+			t.addClaim(c, keys.Partition(b.holder.Participant.Key))
 		}
 	}
 	visitKeys(txn, func(key []byte) { t.addClaim(c, key) })
@@ -90,6 +84,14 @@ func (t *claimTable) findClaimant(c *waitingCall) (claimant *waitingCall) {
 
 func (t *claimTable) addFollower(claimant *waitingCall, follower *suspension) {
 	t.claims[claimant].followers = append(t.claims[claimant].followers, follower)
+}
+
+// takeFollowers returns the prepares that have waited for c so far.
+func (t *claimTable) takeFollowers(c *waitingCall) (followers []*suspension) {
+	if taken := t.claims[c]; taken != nil {
+		followers, taken.followers = taken.followers, nil
+	}
+	return followers
 }
 
 // removeClaimant ends the claims of c, if it has any, and returns the prepares that waited for it.

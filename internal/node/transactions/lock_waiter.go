@@ -2,17 +2,15 @@ package transactions
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
-
-var lockTimeout = &pb.Failure{
-	Reason: pb.Failure_REASON_OVERLOADED, Transient: true, Message: "a key stayed locked by unfinished transactions",
-}
 
 // Call is a request that a LockWaiter may take over.
 type Call struct {
@@ -32,6 +30,9 @@ type Call struct {
 //
 // Waits form no cycle. A request without locks may wait for any attempt. An attempt waits
 // for earlier ones, and aborts the later ones that block it (wound-wait).
+//
+// A request without locks becomes overdue after maxLockAge. It then aborts every attempt that blocks it, however
+// young, and its claims hold back every prepare. So only a home that does not answer can delay it for much longer.
 type LockWaiter struct {
 	sender   *sender
 	account  *budget.Account
@@ -54,12 +55,14 @@ type waitingCall struct {
 	suspension *suspension
 	// order replaces that of the request.
 	order *pb.CommitOrder
-	// blockedCount is how often the request has met a lock.
+	// blockedCount is how often the request has met a lock, and blockers are those that it met last.
 	blockedCount int
-	// hasYielded is set once the request has waited for a claimant, until it is executed.
-	hasYielded  bool
-	isCanceled  bool
-	cancelTimer func()
+	blockers     []*blocker
+	// orderKey is a key of the watched partition whose order the request awaits, or nil.
+	orderKey                          []byte
+	startTime                         time.Duration
+	isOverdue, isCanceled, isFinished bool
+	cancelTimer                       func()
 }
 
 // suspension is one wait of a call, which ends after remainingCount events.
@@ -109,15 +112,38 @@ func getPrepareKey(prepare *pb.TxnRequest) holderKey {
 func (c *Call) getByteCount() int { return c.Request.EstimateBytes() + admission.RequestOverheadBytes }
 
 func (w *LockWaiter) addCall(call Call) *waitingCall {
-	c := &waitingCall{Call: call, order: call.Request.Order, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED}
+	c := &waitingCall{Call: call, order: call.Request.Order, timeoutOutcome: pb.Outcome_OUTCOME_REJECTED, startTime: w.sender.Runtime.Elapsed()}
 	c.isCanceled = !w.account.HasRoom(0) && !call.Request.Kind().BypassesAdmission // A release frees the memory of its waiters.
 	c.priority = cmp.Or(call.getAttempt().GetPriorityMicros(), int64(w.sender.GetClusterTime()))
-	c.cancelTimer = w.sender.postAfter(call.Deadline.GetExpiry()-w.sender.Runtime.Elapsed(), func() { w.cancelCall(c) })
+	w.setTimer(c)
 	if w.account.Add(c.getByteCount()); isPrepare(call.Request) {
 		w.prepares[getPrepareKey(call.Request.Txn)] = c
 		w.prepareCount.Store(int64(len(w.prepares)))
 	}
 	return c
+}
+
+// setTimer schedules the next of the two moments at which c becomes overdue and expires.
+func (w *LockWaiter) setTimer(c *waitingCall) {
+	now, expiry := w.sender.Runtime.Elapsed(), c.Deadline.GetExpiry()
+	if c.isOverdue || c.mayHoldLocks() || expiry <= c.startTime+maxLockAge {
+		c.cancelTimer = w.sender.postAfter(expiry-now, func() { w.cancelCall(c) })
+		return
+	}
+	c.cancelTimer = w.sender.postAfter(maxLockAge, func() {
+		if c.isFinished {
+			return
+		}
+		c.isOverdue, c.priority = true, math.MinInt64+int64(c.startTime)
+		w.setTimer(c)
+		w.updateClaims(c)
+	})
+}
+
+// mayHoldLocks reports whether the request belongs to an attempt with other partitions. Wound-wait bounds its wait. If it
+// became overdue, each of a long queue for one key would abort the attempt that has just got the lock.
+func (c *Call) mayHoldLocks() bool {
+	return isPrepare(c.Request) || c.Request.Txn.GetPhase().GetMinVersion() != 0 || c.Request.Resolution != nil
 }
 
 // compareCalls extends pb.TxnAttempt.ComparePriority to requests without an attempt.
@@ -144,12 +170,13 @@ func (w *LockWaiter) cancelCall(c *waitingCall) {
 	}
 	if c.isCanceled = true; c.suspension != nil {
 		c.endSuspension()
-		w.finishCall(c, &pb.Response{Outcome: c.timeoutOutcome, Failure: lockTimeout})
+		w.finishCall(c, &pb.Response{Outcome: c.timeoutOutcome, Failure: w.describeTimeout(c)})
 	}
 }
 
 func (w *LockWaiter) finishCall(c *waitingCall, response *pb.Response) {
 	c.cancelTimer()
+	c.isFinished = true
 	if w.account.Add(-c.getByteCount()); isPrepare(c.Request) {
 		delete(w.prepares, getPrepareKey(c.Request.Txn))
 		w.prepareCount.Store(int64(len(w.prepares)))
@@ -174,14 +201,12 @@ func (w *LockWaiter) resumeCalls(suspensions []*suspension) {
 }
 
 func (w *LockWaiter) executeCall(c *waitingCall) {
-	if claimant := w.claims.findClaimant(c); claimant != nil && !c.hasYielded {
-		held := []*suspension{c.suspend(1)}
-		w.claims.addFollower(claimant, held[0])
-		w.sender.postAfter(maxClaimWait, func() { w.resumeCalls(held) })
-		c.hasYielded = true
+	if claimant := w.claims.findClaimant(c); claimant != nil {
+		if w.claims.addFollower(claimant, c.suspend(1)); c.isCanceled {
+			w.cancelCall(c)
+		}
 		return
 	}
-	c.hasYielded = false
 	w.sender.sendRequest(w.copyRequest(c), responseHandler{receive: func(response *pb.Response) { w.receiveResponse(c, response) }, hasRoom: c.HasRoom})
 }
 
@@ -198,11 +223,13 @@ func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
 		return
 	}
 	if c.timeoutOutcome = max(c.timeoutOutcome, response.Outcome); response.Failure.Order != nil {
+		c.blockers, c.orderKey = nil, response.Failure.LockHolders[0].Participant.Key
 		w.awaitOrder(c, response.Failure)
 	} else {
 		w.awaitLocks(c, response.Failure.LockHolders)
 	}
-	if c.isCanceled { // Its blockers are still resolved, so that its retry succeeds.
+	// The blockers of a canceled call are still resolved, so that its retry succeeds.
+	if w.updateClaims(c); c.isCanceled || w.findUnresolved(c, refusalDelay) != nil {
 		w.cancelCall(c)
 	}
 }
@@ -211,12 +238,30 @@ func (w *LockWaiter) awaitLocks(c *waitingCall, holders []*pb.LockHolder) {
 	if c.blockedCount++; c.blockedCount == 1 {
 		w.sender.counters.LockWaits.Add(1)
 	}
-	// Most requests need only one wait, and a claim delays others. An attempt, however, may hold locks meanwhile.
-	if c.blockedCount > 1 || c.Request.IsTxnStep() {
-		w.claims.addClaims(c, holders)
-	}
 	waiting := c.suspend(len(holders))
+	c.blockers, c.orderKey = c.blockers[:0], nil
 	for _, holder := range holders {
-		w.awaitRelease(holder, waiting)
+		c.blockers = append(c.blockers, w.awaitRelease(holder, waiting))
+	}
+}
+
+// updateClaims follows each change of the call's blockers, of their ages, or of its priority.
+func (w *LockWaiter) updateClaims(c *waitingCall) {
+	if len(c.blockers) == 0 || slices.ContainsFunc(c.blockers, (*blocker).mayStay) {
+		w.resumeCalls(w.claims.removeClaimant(c))
+		return
+	}
+	// Most requests need only one wait, and a claim delays others. An attempt, however, may hold locks meanwhile.
+	if c.blockedCount == 1 && !c.Request.IsTxnStep() && !c.isOverdue {
+		return
+	}
+	earlierPriority := c.priority
+	if !c.mayHoldLocks() && !c.isOverdue { // No attempt for which the call waits may wait for the call.
+		for _, b := range c.blockers {
+			c.priority = max(c.priority, b.holder.Attempt.PriorityMicros+1)
+		}
+	}
+	if w.claims.addClaims(c); c.priority > earlierPriority {
+		w.resumeCalls(w.claims.takeFollowers(c))
 	}
 }

@@ -24,6 +24,8 @@ type responseHandler struct {
 	// hasRoom, if set, reports from any task whether the response of a read may be built.
 	hasRoom func() bool
 	window  *window
+	// windowExitDelay is how long a step that waits for a lock stays in window.
+	windowExitDelay time.Duration
 }
 
 // batchResponder indexes handlers by request ID.
@@ -41,7 +43,9 @@ func newSender(options Options, counters *Counters) *sender {
 func (s *sender) sendRequest(request *pb.Request, handler responseHandler) {
 	// A prepare that waits for a lock is no load.
 	if s.windows != nil && (!isPrepare(request) || request.Txn.Phase.NoWait) {
-		handler.window = s.windows.beginStep(request.FirstKey())
+		if handler.window, handler.windowExitDelay = s.windows.beginStep(request.FirstKey()), stepExitDelay; request.Resolution != nil {
+			handler.windowExitDelay = releaseExitDelay
+		}
 	}
 	request.Id = uint64(len(s.requests))
 	s.requests, s.handlers = append(s.requests, request), append(s.handlers, handler)
@@ -69,13 +73,30 @@ func (s *sender) hasSent(responder Responder) bool {
 
 func (b *batchResponder) Respond(response *pb.Response) {
 	b.sender.queue.Post(func() {
+		b.leaveWindow(response.Id)
 		handler := b.handlers[response.Id]
 		b.handlers[response.Id] = responseHandler{} // A slow request must not retain the others of its batch.
-		if handler.window != nil {
-			b.sender.windows.endStep(handler.window)
-		}
 		handler.receive(response)
 	})
+}
+
+// ReportWait takes a step that waits for a lock or a claim out of its window, which it would otherwise close to other partitions.
+func (b *batchResponder) ReportWait(requestID uint64) {
+	if b.sender.windows == nil {
+		return
+	}
+	b.sender.queue.Post(func() {
+		if handler := &b.handlers[requestID]; handler.window != nil {
+			b.sender.postAfter(handler.windowExitDelay, func() { b.leaveWindow(requestID) })
+		}
+	})
+}
+
+func (b *batchResponder) leaveWindow(requestID uint64) {
+	if handler := &b.handlers[requestID]; handler.window != nil {
+		b.sender.windows.endStep(handler.window)
+		handler.window = nil
+	}
 }
 
 // HasRoom implements gateway.BoundedResponder.

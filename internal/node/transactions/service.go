@@ -15,7 +15,7 @@
 // The commit is an ordinary write with the caller's write ID and idempotency key, so only
 // one attempt can pass. All records get the highest version that a partition proposed.
 // An earlier transaction aborts a later one that blocks it at once, so waits form no cycle.
-// A blocked request goes before the prepares of later transactions, so a busy key starves nobody.
+// A blocked request goes before the prepares of later transactions, so neither a busy key nor slow transactions starve it.
 package transactions
 
 import (

@@ -13,6 +13,10 @@ const (
 	windowStepCount = 1024
 	// Each part of a transaction takes stepsPerPart steps: a prepare and a release, or a commit and a forget.
 	stepsPerPart = 2
+	// Short waits for locks are part of a shard's load. A step leaves its window after a wait of stepExitDelay.
+	stepExitDelay = 50 * time.Millisecond
+	// A release waits only for the order of a watched partition, which in an overload must hold new transactions back.
+	releaseExitDelay = time.Second
 	// expiryInterval bounds how late a queued transaction is refused while no response arrives.
 	expiryInterval = 20 * time.Millisecond
 )

@@ -93,7 +93,7 @@ func (l *InFlightLimit) EndAttempt(byteCount int, response *pb.Response, now tim
 		l.decay(now)
 		l.answeredBytes += float64(byteCount)
 		l.acceptedBytes += byteCount / servedPerRefusal
-	case response.Failure.Reason == pb.Failure_REASON_OVERLOADED:
+	case response.Failure.IsShardOverload():
 		l.recordRefusal(byteCount, now)
 	}
 }

@@ -104,3 +104,17 @@ func TestRefusalsLimitNoOtherShardOrTimeoutClass(t *testing.T) {
 	require.True(t, limits.Get(Flow{Shard: 2, TimeoutClass: longClass}, now).HasRoom(now))
 	require.True(t, limits.Get(Flow{Shard: 3, TimeoutClass: shortClass}, now).HasRoom(now))
 }
+
+func TestLockTimeoutsDoNotLowerInFlightLimit(t *testing.T) {
+	for _, isLockTimeout := range []bool{false, true} {
+		var limit InFlightLimit
+		for range 2 {
+			limit.BeginAttempt(100)
+		}
+		limit.EndAttempt(100, &pb.Response{Failure: &pb.Failure{Reason: pb.Failure_REASON_OVERLOADED, LockTimeout: isLockTimeout}}, time.Hour)
+		for range 10 {
+			limit.BeginAttempt(100)
+		}
+		require.Equal(t, isLockTimeout, limit.HasRoom(time.Hour))
+	}
+}

@@ -157,6 +157,7 @@ func (s *State) Abort(cause string) *pb.Response {
 	if last := s.lastFailure; last != nil {
 		failure = &pb.Failure{
 			Reason: last.Reason, Message: cause + "; last failure: " + last.Message, RetryDelayMs: last.RetryDelayMs,
+			LockTimeout: last.LockTimeout, LockedPartition: last.LockedPartition,
 		}
 	}
 	return s.newResult(failure)

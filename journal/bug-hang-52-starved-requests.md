@@ -1,0 +1,15 @@
+# HANG-52: slow locks starved plain requests
+
+**Found by** the model testers `transactions` and `leads`. With fsyncs of 80 ms, or one participant down, every get of a shared counter failed after 9.5 s. Commits that waited for one stuck key also filled their coordinator's window, and delayed other events by 5 to 9 s.
+
+**Cause.** A waiter aborted a holder only at an age of 1 s, but its claim held new prepares back for only 250 ms, so it always met a younger lock. Only a waiting prepare left its window.
+
+**Fix.** A claim lasts as long as its call. After 1 s, a request without locks aborts every holder, and its claim holds back every prepare. A call has no claim while one of its blockers is 2 s old, so an unavailable home stops a partition's prepares only once. The leader's report that a step waits now reaches the coordinator, which takes the step out of its window after 50 ms.
+
+Prepares and commits never become overdue. With a queue of over a second for one key, each would abort the attempt that has just got the lock. Wound-wait already orders them.
+
+A lock's timeout now has `lock_timeout`, so neither clients nor credits slow the shard for it. If the resolution has lasted 1 s, it names the partition and the home's shard. After 3 s, requests are refused at once with a retry delay of 500 ms, so that they hold no memory, no locks elsewhere, and none of their client's room.
+
+**Tests.** `TestSlowTransactionsStarveNoPlainRequest`, `TestLockOfUnavailableHomeDelaysOnlyItsKeys` and `TestLockTimeoutsDoNotLowerInFlightLimit`.
+
+**Cost.** Prepares in a partition can wait up to 2 s behind a blocked read, in place of 250 ms. After a long outage of a home, a retry comes up to 1 s late.

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// Each checkout holds its locks on the right partition until its prepare of the left one, which is lost, times out.
+func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
+	counterKey := FormatTxnKey(rightPartition, "counter")
+	runTxnScenarios(t, map[string]*pb.Request{
+		"get": NewGet(counterKey), "put": NewPut(rightSeat, "second"),
+		"scan": {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
+	}, func(s txnScenario, request *pb.Request) {
+		s.splitAt(8)
+		s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other)
+		lost := s.Network.Drop(func(p *Packet) bool { return p.To == s.other && txnSteps["prepare"].matchPacket(p) })
+		for index := range 100 {
+			s.After(time.Duration(index)*50*time.Millisecond, func() {
+				checkout := addOperations(newAdmission(index, 1000), newCheck(pb.Condition_KIND_ABSENT, rightSeat), newCheck(pb.Condition_KIND_ABSENT, leftSeat))
+				s.follower.Send(checkout, func(*pb.Response) {})
+			})
+		}
+		s.RunFor(1500 * time.Millisecond)
+		operation := s.sendTxn(s.other, request.CloneVT())
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+		s.Less(operation.getLatency(), maxLockDelay)
+		s.RunFor(5 * time.Second)
+		s.follower.Kill()
+		lost.Release()
+	})
+}
+
+func TestLockOfUnavailableHomeDelaysOnlyItsKeys(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		homeID := s.FindRoute(homeSeat).Shard.Id
+		s.transferLeader(homeID, s.other)
+		s.prepareTxn(newCheckout("first", homeSeat, rightSeat))
+		s.follower.Kill()
+		s.follower.Start()
+		lost := s.Network.Drop(func(p *Packet) bool {
+			return slices.ContainsFunc(listRequests(p.Message.Forward), func(r *pb.Request) bool { return r.Resolution != nil && string(r.FirstKey()) < leftSeat })
+		})
+		s.RunFor(2 * time.Second)
+		// These commits wait for the lock, and outnumber their coordinator's window.
+		for range 1100 {
+			s.other.Send(addOperations(NewPut(rightSeat, "second"), newCheck(pb.Condition_KIND_ABSENT, leftSeat)), func(*pb.Response) {})
+		}
+		read := s.sendTxn(s.other, NewGet(rightSeat))
+		s.RunFor(300 * time.Millisecond)
+		for index, seats := range [][]string{{leftSeat + "2", rightSeat + "2"}, {rightSeat + "3", leftSeat + "3"}} {
+			unrelated := s.sendTxn(s.other, newCheckout(fmt.Sprint("buyer", index), seats...))
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, unrelated)
+			s.Less(unrelated.getLatency(), 100*time.Millisecond)
+		}
+		failure := s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, read).Failure
+		s.False(failure.IsShardOverload())
+		s.Equal(FormatTxnKey(rightPartition, ""), string(failure.LockedPartition))
+		s.Contains(failure.Message, fmt.Sprintf("shard %d, which does not answer", homeID))
+
+		s.RunFor(200 * time.Millisecond)
+		read = s.sendTxn(s.other, NewGet(rightSeat))
+		s.NotEmpty(s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, read).Failure.LockedPartition)
+		s.Less(read.getLatency(), 100*time.Millisecond, "the request waited for a home that is known to be unavailable")
+		lost.Release()
+		s.TxnHistory.waitUntilResolved()
+		s.requireOwner(rightSeat, "")
+	})
+}
