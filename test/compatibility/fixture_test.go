@@ -3,7 +3,7 @@
 // Each archive in testdata was written by the release that it names, and never
 // changes. A release that changes a stored format adds one:
 //
-//	go test ./test/compatibility -run Generate -generate v0.5.0
+//	go test ./test/compatibility -run Generate -generate COMMIT -binary RELEASED_BINARY
 package compatibility_test
 
 import (
