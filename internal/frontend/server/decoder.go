@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -34,11 +33,12 @@ type batchDecoder struct {
 	// RequestBatch holds the current part, without the requests of refusals.
 	kv.RequestBatch
 	refusals []refusal
-	// undecoded is the rest of the batch, and sentTime its cluster_time_micros.
+	// undecoded is the rest of the batch.
 	undecoded []byte
-	sentTime  ids.Timestamp
-	// otherFields has the fields of the current part that are no requests.
+	// otherFields has the batch's fields that are no requests. They apply to every part, although an encoder writes them last.
 	otherFields pb.RequestBatch
+	// discardedFields takes them again from each part, which validates them.
+	discardedFields pb.RequestBatch
 	// batchBytes is the size of the buffer that undecoded aliases.
 	batchBytes int
 
@@ -57,14 +57,22 @@ type refusal struct {
 	failure   *pb.Failure
 }
 
-// UnmarshalVTUnsafe only keeps data for decodePart.
+var batchFields = (&pb.RequestBatch{}).ProtoReflect().Descriptor().Fields()
+
+// UnmarshalVTUnsafe keeps the requests for decodePart, which also reports a malformed batch.
 func (d *batchDecoder) UnmarshalVTUnsafe(data []byte) error {
-	d.undecoded, d.sentTime, d.batchBytes = data, 0, len(data)
-	for field := range rpc.ListFields(data) {
-		if field.Number == rpc.BatchClusterTimeField {
-			d.sentTime = ids.Timestamp(field.Varint)
+	d.undecoded, d.otherFields, d.batchBytes = data, pb.RequestBatch{}, len(data)
+	for len(data) > 0 {
+		var field rpc.Field
+		length := field.Parse(data)
+		if length < 0 {
 			break
 		}
+		// An unknown field would be copied.
+		if number, _, _ := protowire.ConsumeTag(data); number != rpc.BatchRequestsField && batchFields.ByNumber(number) != nil {
+			_ = d.otherFields.UnmarshalVTUnsafe(data[:length])
+		}
+		data = data[length:]
 	}
 	return nil
 }
@@ -73,7 +81,7 @@ func (d *batchDecoder) SizeVT() int { return len(d.undecoded) }
 
 func (d *batchDecoder) reset() {
 	d.Reset()
-	d.otherFields, d.refusals = pb.RequestBatch{}, d.refusals[:0]
+	d.refusals = d.refusals[:0]
 }
 
 // decodePart decodes the next requests, whose way to the node took transit, and returns their encoded size.
@@ -130,7 +138,8 @@ func (d *batchDecoder) decodeRequests(data []byte) error {
 	}
 	lease := kv.RequestDecoders.Acquire(len(data))
 	defer kv.RequestDecoders.Release(lease)
-	return rpc.DecodeRepeatedField(&d.otherFields, data, rpc.BatchRequestsField, func(encoded []byte) error {
+	d.discardedFields = pb.RequestBatch{}
+	return rpc.DecodeRepeatedField(&d.discardedFields, data, rpc.BatchRequestsField, func(encoded []byte) error {
 		return lease.Slabs.AppendRequest(&d.RequestBatch, encoded)
 	})
 }

@@ -200,3 +200,15 @@ func BenchmarkRefusal(b *testing.B) {
 		})
 	}
 }
+
+func TestFieldsOfBatchApplyToItsFirstPart(t *testing.T) {
+	batch := &pb.RequestBatch{ClusterTimeMicros: 1, HybridTimeMicros: 2, RecoveryEpoch: 3, IsBlocking: true}
+	fields := batch.CloneVT()
+	batch.Requests = slices.Repeat([]*pb.Request{newPut(1, make([]byte, 1<<10))}, 200)
+	data, err := batch.MarshalVT()
+	require.NoError(t, err)
+	decoder := newSheddingDecoder()
+	require.NoError(t, decoder.decodeFirstPart(data))
+	require.NotEmpty(t, decoder.undecoded)
+	require.True(t, fields.EqualVT(&decoder.otherFields))
+}

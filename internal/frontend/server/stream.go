@@ -90,16 +90,17 @@ func (s *stream) hasRequests() bool { return len(s.requests.undecoded) > 0 }
 // must first find room in the window.
 func (s *stream) admitRequests(execute executeFunc) error {
 	var transit time.Duration
-	if s.requests.sentTime != 0 {
+	sentTime := ids.Timestamp(s.requests.otherFields.ClusterTimeMicros)
+	if sentTime != 0 {
 		now, _ := s.node.ReadClusterTime()
-		transit = admission.MeasureTransit(s.requests.sentTime, now)
+		transit = admission.MeasureTransit(sentTime, now)
 	}
 	defer s.releaseReservation()
 	encodedBytes, err := s.requests.decodePart(transit)
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
 	}
-	if s.requests.sentTime != 0 {
+	if sentTime != 0 {
 		s.server.counters.transits.Observe(transit, s.requests.Len()+len(s.requests.refusals))
 	}
 	s.node.ObserveClientTime(ids.Timestamp(s.requests.otherFields.HybridTimeMicros))
