@@ -94,6 +94,7 @@ type Page struct {
 
 // ScanPage is one linearizable read of the first records of [start, end), at most limit of them.
 // An empty end means no upper bound, and a zero limit means 1,000 plus the rest of the last partition.
+// With a zero limit, it fails if the first partition exceeds one page.
 // Two calls share no snapshot, like two calls of Get. To page through a range, use Scan or ScanSnapshotPage.
 func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Page, error) {
 	return c.readPage(ctx, &pb.ScanRequest{Start: []byte(start), End: []byte(end)}, limit)

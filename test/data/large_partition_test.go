@@ -19,6 +19,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // startWithLargePartition returns a cluster whose partition p# fills a response after p#b.
@@ -67,7 +68,7 @@ func TestLaterResponsesOmitRecordThatExpiredBeforeRead(t *testing.T) {
 func TestPageFromNextStartIsCurrent(t *testing.T) {
 	t.Parallel()
 	cluster, store := startWithLargePartition(t, 1)
-	for _, limit := range []int{0, 2, pb.DefaultScanLimit} {
+	for _, limit := range []int{2, pb.DefaultScanLimit, pb.MaxScanLimit} {
 		first, err := store.ScanPage(t.Context(), "p#", "", limit)
 		require.NoError(t, err)
 		unary, err := pb.NewKVClient(cluster.Admin()).Scan(t.Context(), &pb.ScanRequest{Start: []byte("p#"), Limit: uint32(limit)})
@@ -84,6 +85,33 @@ func TestPageFromNextStartIsCurrent(t *testing.T) {
 		require.True(t, first.DividesPartition && first.Records[1].DividesPartition && unary.DividesPartition)
 		require.False(t, pinned.DividesPartition)
 	}
+}
+
+func TestScanWithDefaultFieldsDividesNoPartition(t *testing.T) {
+	t.Parallel()
+	cluster, store := startWithLargePartition(t, 1)
+	unary := pb.NewKVClient(cluster.Admin())
+	first, err := unary.Scan(t.Context(), &pb.ScanRequest{})
+	require.NoError(t, err)
+	require.Len(t, first.Records, 1)
+	_, err = unary.Scan(t.Context(), &pb.ScanRequest{Start: first.NextStart})
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	require.ErrorContains(t, err, "pin_snapshot")
+	_, err = store.ScanPage(t.Context(), "p#", "", 0)
+	require.ErrorContains(t, err, "ScanSnapshotPage")
+}
+
+func TestKnownBugPagesWithLimitAndNoCursorTearTransaction(t *testing.T) {
+	t.Parallel()
+	_, store := startWithLargePartition(t, 1)
+	first, err := store.ScanPage(t.Context(), "p#", "", 2)
+	require.NoError(t, err)
+	require.True(t, first.DividesPartition)
+	_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
+	require.NoError(t, err)
+	second, err := store.ScanPage(t.Context(), first.NextStart, "", 2)
+	require.NoError(t, err)
+	knownbugs.ExpectFailure(t, "LOSS-82", len(second.Records) == 0, "the pages have p#a and lack p#c, which one transaction deleted")
 }
 
 func TestStreamedGetContinuesSnapshotAndNewGetIsCurrent(t *testing.T) {

@@ -118,7 +118,7 @@ var behaviours = map[string]func(*extremeClient){
 	"scans that are never read": func(c *extremeClient) {
 		c.runCopies(160, func(c *extremeClient) {
 			if conn := c.dialFrames(); conn != nil {
-				scan := &pb.ScanRequest{Start: [][]byte{[]byte("large#"), []byte("seat#")}[c.random.IntN(2)]}
+				scan := &pb.ScanRequest{Start: [][]byte{[]byte("large#"), []byte("seat#")}[c.random.IntN(2)], Limit: pb.MaxScanLimit}
 				_ = conn.Send(&pb.RequestBatch{Requests: slices.Repeat([]*pb.Request{{Scan: scan}}, 100)})
 				<-c.ctx.Done()
 			}
@@ -140,7 +140,7 @@ var behaviours = map[string]func(*extremeClient){
 	},
 	"concurrent large gRPC scans": func(c *extremeClient) {
 		c.callGRPC(4000, func(kv pb.KVClient, index int) {
-			_, _ = kv.Scan(c.ctx, &pb.ScanRequest{Start: formatLargeKey(index)})
+			_, _ = kv.Scan(c.ctx, &pb.ScanRequest{Start: formatLargeKey(index), Limit: pb.MaxScanLimit})
 		})
 	},
 	"concurrent large gRPC writes": func(c *extremeClient) {

@@ -49,7 +49,7 @@ func TestCopiesOfLargeRecordsStayWithinCollectorLimit(t *testing.T) {
 	loadRecords(t, connect(t, cluster))
 	for name, readRecord := range map[string]func(context.Context, pb.KVClient, []byte) (isServed bool){
 		"scans": func(ctx context.Context, kv pb.KVClient, key []byte) bool {
-			_, err := kv.Scan(ctx, &pb.ScanRequest{Start: key})
+			_, err := kv.Scan(ctx, &pb.ScanRequest{Start: key, Limit: pb.MaxScanLimit})
 			return err == nil
 		},
 		"batches": func(ctx context.Context, kv pb.KVClient, key []byte) bool {

@@ -893,7 +893,8 @@ type ScanRequest struct {
 	// partition. A page divides a partition only if that alone exceeds a limit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If the page ends inside a partition, keep its snapshot and return a cursor.
-	// Set it to page through a range. Without it, the request is a read of its own.
+	// Set it to page through a range. Without it, the request is a read of its own,
+	// and is invalid if it has no limit and its first partition exceeds one page.
 	PinSnapshot bool `protobuf:"varint,4,opt,name=pin_snapshot,json=pinSnapshot,proto3" json:"pin_snapshot,omitempty"`
 	// The cursor of the page whose next_start is start. The rest of that partition is then read
 	// from the same snapshot, so it is not current. It implies pin_snapshot.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -188,7 +189,12 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 		return nil
 	}
 	if !request.PinSnapshot && !isContinued {
-		response.DividesPartition = true
+		// A caller that has set neither field expects pages that it can join. A watch, which has no PinSource, joins them through the log.
+		if response.DividesPartition = true; request.Limit == 0 && r.PinSource != nil {
+			setRejection(&pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: fmt.Sprintf(
+				"partition %.100q exceeds one page; set pin_snapshot and pass the cursor back, use Scan or ScanSnapshotPage in Go, "+
+					"or set a limit to read only its first records", page.partition)}, response)
+		}
 		return nil
 	}
 	snapshotID, err := r.pinSource(page.nextStart)
