@@ -97,6 +97,33 @@ type RangeExpiries struct {
 	// Keys has those that the leader had written when the fetch began, and that expire by CompleteThrough. The earliest come first.
 	Keys            [][]byte
 	CompleteThrough ids.Timestamp
+	// If CompleteThrough precedes Deadline, the fetch looks for the keys in Deleted itself.
+	Deadline ids.Timestamp
+	Deleted  keys.Range
+}
+
+// maxRangeExpiryScanBytes keeps the time of a range delete independent of its size.
+const maxRangeExpiryScanBytes = 256 << 10
+
+// scanIfIncomplete serves a small range while the leader's index is busy with other keys. A larger one must wait for the index.
+func (x *RangeExpiries) scanIfIncomplete(source RowSource) error {
+	if x == nil || x.CompleteThrough >= x.Deadline {
+		return nil
+	}
+	var due [][]byte
+	parts := x.Watched.Intersect(x.Deleted)
+	for _, part := range parts {
+		rest, err := VisitExpiringKeys(source, part, maxRangeExpiryScanBytes/len(parts), func(key []byte, expiry ids.Timestamp) {
+			if expiry <= x.Deadline {
+				due = append(due, bytes.Clone(key))
+			}
+		})
+		if rest != nil || err != nil {
+			return err
+		}
+	}
+	x.Keys, x.CompleteThrough = due, x.Deadline
+	return nil
 }
 
 // logRangeExpiries reports whether it has logged every expiry that the deletion of part would hide.

@@ -19,7 +19,7 @@ const maxExpiryBytes = 512 << 10
 
 var staleExpiries = &pb.Failure{
 	Reason: pb.Failure_REASON_OVERLOADED, Transient: true,
-	Message: "the write replaces many expired records, whose expiries are still being logged for a watch",
+	Message: "the write may replace many expired records, whose expiries are still being logged for a watch",
 }
 
 // watchedRecord is a fetched record of a watched key. Without a TTL, it may be left absent.
@@ -70,6 +70,9 @@ func FetchWatched(source RowSource, cached CachedVersions, watched keys.RangeSet
 		write := &writes[writeCount]
 		if release := write.request.GetResolution(); release.GetCommitVersion() != 0 {
 			write.releasesWatched = slices.ContainsFunc(watched, keys.GetPartitionRange(release.Participant.GetKey()).Overlaps)
+		}
+		if err := write.RangeExpiries.scanIfIncomplete(source); err != nil {
+			return 0, 0, err
 		}
 		for key := range write.iterateKeys {
 			if !watched.Contains(key.key) {

@@ -78,3 +78,28 @@ func TestOnlyLockFromBeforeExpiryPostponesIt(t *testing.T) {
 	s.appendEntry(func() { s.evaluator.LogExpiries(due) })
 	require.Equal(t, []string{"EXPIRE b#1=held"}, s.listLastEvents())
 }
+
+func TestRangeDeleteScansSmallRangeThatIndexCannotAnswer(t *testing.T) {
+	s := newTestShard(t)
+	s.execute(newHold("a#1", time.Second))
+	s.execute(newHold("a#2", time.Hour))
+	s.execute(newSizedPut("b#1", maxRangeExpiryScanBytes))
+	s.execute(newHold("b#2", time.Second))
+	s.now = s.now.Add(2 * time.Second)
+	s.changeLeader()
+	deletePrefix := func(prefix string) *pb.Response {
+		deleted := keys.Range{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
+		writes := []Write{{
+			PreparedWrite: prepareWrite(&pb.Request{DeleteRange: &pb.DeleteRangeRequest{Start: deleted.Start, End: deleted.End, IdempotencyKey: []byte("once")}}),
+			RangeExpiries: &RangeExpiries{Watched: keys.RangeSet{{}}, Deadline: s.now.Add(time.Second), Deleted: deleted},
+		}}
+		_, _, err := Fetch(s.rows, CachedVersions{}, writes)
+		require.NoError(t, err)
+		_, _, err = FetchWatched(s.rows, CachedVersions{}, keys.RangeSet{{}}, writes)
+		require.NoError(t, err)
+		return s.evaluate(&writes[0])
+	}
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, deletePrefix("a").Outcome)
+	require.Equal(t, []string{"EXPIRE a#1=held", "DELETE_RANGE a="}, s.listLastEvents())
+	require.Same(t, staleExpiries, deletePrefix("b").Failure)
+}

@@ -181,9 +181,9 @@ func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (b
 			byIndex = map[int]*kv.RangeExpiries{}
 		}
 		deleted, now := requested.Intersect(applied.Shard.Range()), max(x.leader.shared.Peers.GetReadTime(applied.Shard), applied.LogTime)
-		expiries := &kv.RangeExpiries{Watched: watched}
+		expiries := &kv.RangeExpiries{Watched: watched, Deadline: now.Add(rangeExpiryLead), Deleted: deleted}
 		if byIndex[index] = expiries; x.hasIndexed(deleted, watched) {
-			expiries.Keys, expiries.CompleteThrough = x.index.ListKeys(deleted, now.Add(rangeExpiryLead), maxDueKeys)
+			expiries.Keys, expiries.CompleteThrough = x.index.ListKeys(deleted, expiries.Deadline, maxDueKeys)
 		}
 		if len(x.fetchedKeys) > 0 {
 			fetching := slices.DeleteFunc(slices.Clone(x.fetchedKeys), func(key []byte) bool { return !deleted.Contains(key) })
