@@ -55,3 +55,15 @@ func TestKnownBugWatchedCounterHoldsReservationsLonger(t *testing.T) {
 	watched, unwatched := measureLockDuration(true), measureLockDuration(false)
 	knownbugs.ExpectFailure(t, "WATCH-4", watched > unwatched*11/10, fmt.Sprintf("a reservation lasted %v watched, and %v unwatched", watched, unwatched))
 }
+
+// After one release had failed, each round relied on the last one's releases, and failed behind them. A reservation then lasted about 220 ms.
+func TestWatchedCounterRecoversFromPauseOfHomes(t *testing.T) {
+	t.Parallel()
+	load := newCounterLoad(newTxnScenario(newScenario(t, 3, []scenarioOption{withHomeShard, withUniformDisks})), true)
+	load.sendCheckouts(800 * time.Millisecond)
+	resume := load.other.Pause()
+	load.sendCheckouts(time.Second)
+	resume()
+	load.sendCheckouts(time.Second)
+	load.Less(load.sendCheckouts(500*time.Millisecond), 17*counterLinkDelay)
+}

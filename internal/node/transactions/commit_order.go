@@ -23,6 +23,8 @@ type orderQueue struct {
 	// isReleased has the attempts whose releases have been sent, until the replica has applied them. releaseCount are in flight.
 	isReleased   map[pb.TxnAttemptID]bool
 	releaseCount int
+	// hasFailedRelease means that those in flight may fail behind it, so the next round must not rely on them.
+	hasFailedRelease bool
 	// undecidedThrough has, for an attempt that was undecided, the highest version among the partition's intents before that query.
 	// The answer holds for their releases too, which spares a busy partition most queries about abandoned attempts.
 	undecidedThrough map[pb.TxnAttemptID]uint64
@@ -89,6 +91,7 @@ func (w *LockWaiter) startRound(queue *orderQueue) {
 		}
 	}
 	last := *queue
+	queue.hasFailedRelease = false
 	queue.queued, queue.isReleased, queue.undecidedThrough = nil, map[pb.TxnAttemptID]bool{}, map[pb.TxnAttemptID]uint64{}
 	for intent := range table.IteratePendingWrites(queue.partition) {
 		id := intent.Attempt.ID()
@@ -96,7 +99,7 @@ func (w *LockWaiter) startRound(queue *orderQueue) {
 			queue.undecidedThrough[id] = last.undecidedThrough[id]
 		}
 		switch {
-		case last.isReleased[id]:
+		case last.isReleased[id] && !last.hasFailedRelease:
 			queue.isReleased[id] = true
 		case intent.Version > throughVersion || isCovered[id]:
 		case last.undecidedThrough[id] >= ownVersion:
@@ -193,6 +196,7 @@ func (r *orderRound) sendRelease(request *pb.Request, receive func(*pb.Response)
 	r.waiter.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) {
 		if !isApplied(response) {
 			delete(queue.isReleased, id)
+			queue.hasFailedRelease = true
 		}
 		receive(response)
 		queue.releaseCount--

@@ -7,7 +7,7 @@ import (
 )
 
 // maxReservationCount bounds the work of CanReserve.
-const maxReservationCount = 1024
+const maxReservationCount = 4096
 
 // CanReserve reports whether the increment of requested, whose counter has the given value, may run beside the
 // locks on its key. It may if they are all reservations, and every increment stays within its own
