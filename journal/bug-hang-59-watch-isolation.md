@@ -17,6 +17,7 @@ So any wait or failed search was everyone's. Across shards there was no bound at
 | A catch-up asks only for the ranges that its reply can reach | the union of all |
 | The retry delay is the subscription's. A removed node counts as absent, and a silent one is skipped until it answers a probe | a pause of the feed, and a timeout for each position |
 | Pages and backlogs reserve their size in 4 MiB for each node, in which watchers take turns | nothing |
+| One shard's starts take at most half of that, because a stalled replica holds each for 1.2 s | nothing |
 | A late reply is applied, and doubles the timeout | dropping it |
 | After a failure, the followers of a split shard move to its children's feeds | waiting for one child |
 
@@ -30,7 +31,7 @@ Each is one run of the finder's script, on four cores of a shared machine. "Befo
 
 | Case | Before | After |
 |---|---|---|
-| A new watch beside 1,000 old cursors | 11 to 52 s | see below |
+| A new watch beside 1,000 old cursors | 11 to 52 s | under 0.5 s, and all were refused |
 | A new watch beside 200 that resume at 60,000 puts/s | up to 38 s behind | 100 ms |
 | Another shard's events beside 10,000 starts | 3.4 and 4.0 s late | 304 ms, as its writes |
 | A start beside 100 locked sections | 25 s to over 40 s | 11 ms |

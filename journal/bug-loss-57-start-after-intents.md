@@ -10,7 +10,7 @@ So 1,083 and 1,889 of 2,000 new watches began with a seat's previous value. Now 
 Every start, also without records, waits for the write intents that its range has once the read barrier and the lease are both there (`replica/watch_starts.go`).
 That replaces the special case of the lease.
 
-The replica holds the query only until the intent is 100 ms old. Then it answers `STATUS_LOCKED`, with the version through which the start waits, and its node resolves
+The replica holds the query only until the intent is 20 ms old. Then it answers `STATUS_LOCKED`, with the version through which the start waits, and its node resolves
 the intents that are a second old, as for a read. The retry carries that version. With a new one each time, a partition whose locks always overlap would starve the start.
 
 `TestWatchStartsAfterAcknowledgedTransaction` fails without it.

@@ -54,8 +54,9 @@ type Hub struct {
 	queue *env.Queue
 	feeds map[feedKey]*feed
 	// queries has those in flight, by ID.
-	queries map[uint64]sentQuery
-	reads   readBudget
+	queries    map[uint64]sentQuery
+	reads      readBudget
+	startSlots map[feedKey]*startSlots
 	// silentNodes has the time of each one's next probe.
 	silentNodes map[ids.NodeID]time.Duration
 	// lastSequence is the highest subscription.sequence.
@@ -72,7 +73,10 @@ type Hub struct {
 
 // NewHub returns a Hub without watchers.
 func NewHub(options Options) *Hub {
-	h := &Hub{Options: options, feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{}, silentNodes: map[ids.NodeID]time.Duration{}}
+	h := &Hub{
+		Options: options, feeds: map[feedKey]*feed{}, queries: map[uint64]sentQuery{},
+		startSlots: map[feedKey]*startSlots{}, silentNodes: map[ids.NodeID]time.Duration{},
+	}
 	h.queue = env.NewBatchQueue(options.Runtime, func() {
 		h.reads.admitReads()
 		h.deliverBatches()

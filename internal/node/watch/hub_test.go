@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ type fakeSource struct {
 	lastIndex, entriesPerReply uint64
 	replyDuration              time.Duration
 	value                      []byte
+	// The replicas hold each query from stalledStart on, if that is set, and then refuse it.
+	stalledStart []byte
 
 	linkFreeTime, maxLinkDelay time.Duration
 	replyCount                 int
@@ -52,7 +55,8 @@ func (s *fakeSource) answerQuery(node ids.NodeID, query *peerpb.WatchQuery) bool
 	if node != sourceNode {
 		return false
 	}
-	if isIdle := query.Kind == peerpb.WatchQuery_KIND_FOLLOW && query.AfterIndex == s.lastIndex; isIdle || query.Key == nil {
+	if isIdle := query.Kind == peerpb.WatchQuery_KIND_FOLLOW && query.AfterIndex == s.lastIndex; isIdle || query.Key == nil ||
+		s.stalledStart != nil && bytes.Compare(query.Key, s.stalledStart) >= 0 {
 		s.After(max(s.linkFreeTime-s.Elapsed(), time.Second), func() { s.hub.ReceiveReply(&peerpb.WatchReply{Id: query.Id}) })
 		return true
 	}
@@ -130,6 +134,27 @@ func TestResumedWatchesShareReadsAndDelayNoRecentOne(t *testing.T) {
 		require.True(t, s.RunUntil(isCurrent, time.Minute))
 	}
 	require.Less(t, s.replyCount, 4*watchCount*repliesApart)
+}
+
+func TestStartsInStalledShardDelayNoOtherShard(t *testing.T) {
+	s := newFakeSource(t, 2)
+	s.lastIndex, s.replyDuration, s.stalledStart = 5, time.Millisecond, formatShardStart(1)
+	var stalled []*Watcher
+	for section := range 100 {
+		w, err := s.hub.Open(&pb.WatchRequest{Start: fmt.Append(formatShardStart(1), section), End: formatShardStart(2), IncludeExisting: true})
+		require.NoError(t, err)
+		w.Next(func([]byte, error) { t.Error("a start in the stalled shard had a response") })
+		stalled = append(stalled, w)
+	}
+	s.RunFor(100 * time.Millisecond)
+	require.True(t, s.RunUntil(s.openWatch(1, 0), 10*time.Millisecond))
+	for _, w := range stalled {
+		w.Close()
+	}
+	s.RunFor(5 * time.Second)
+	require.Len(t, s.hub.feeds, 1)
+	require.Empty(t, s.hub.startSlots)
+	require.Zero(t, s.hub.reads.reservedBytes)
 }
 
 // The pool holds 64 copies of the page.

@@ -29,6 +29,8 @@ type poller struct {
 	isActive      bool
 	// first is the subscription for whose oldest position the poller searches a source, or nil.
 	first *subscription
+	// slots is set while the search of a start has one.
+	slots *startSlots
 	// These describe the last served reply.
 	replyBytes int
 	isBehind   bool
@@ -69,9 +71,11 @@ func (p *poller) poll() {
 	switch {
 	case p.first == nil:
 		p.isActive = false
+		p.releaseStartSlot()
 		if len(f.subscriptions) == 0 && h.feeds[f.feedKey] == f && !slices.ContainsFunc(f.pollers, func(other *poller) bool { return other.isActive }) {
 			delete(h.feeds, f.feedKey)
 		}
+	case p.first.getIndex() == 0 && !p.acquireStartSlot():
 	case f.kind == peerpb.WatchQuery_KIND_START || f.kind == peerpb.WatchQuery_KIND_FOLLOW && !p.isBehind:
 		p.sendQuery(0)
 	default:
@@ -102,6 +106,7 @@ func (p *poller) selectSubscription() (selected *subscription) {
 
 // pollAfter ends the search for first.
 func (p *poller) pollAfter(delay time.Duration) {
+	p.releaseStartSlot()
 	if p.first = nil; delay > 0 {
 		p.feed.hub.postAfter(delay, p.poll)
 	} else {

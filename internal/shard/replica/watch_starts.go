@@ -15,7 +15,7 @@ import (
 // its lease. Their transactions may have been acknowledged, and before the lease, later writes may have passed them.
 
 // A replica holds a start until the first such intent has maxStartHold of age. Then the watcher's node asks again.
-const maxStartHold = 100 * time.Millisecond
+const maxStartHold = 20 * time.Millisecond
 
 func (w *watchQueries) requestLease(q *watchQuery) {
 	if needed, isLeased := findLeasedRange(&w.replica.applied.Applied, q.WatchQuery); !isLeased {
