@@ -29,10 +29,6 @@ func (e *Evaluator) checkTxnLocks(write *Write, reservations map[int]*statepb.Tx
 			e.txns.AddWriteBlockers(&blockers, m.key)
 		}
 	}
-	// With one write intent at a time, a watched partition's releases are in the order of their commits.
-	if len(blockers) == 0 && len(write.watched) > 0 && write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE && write.changesRecords() {
-		blockers = e.txns.FindPendingWrites(keys.GetPartitionRange(write.getFirstKey()), math.MaxUint64, math.MaxInt)
-	}
 	return blockers.NewFailure()
 }
 
