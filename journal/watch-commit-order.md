@@ -40,7 +40,14 @@ by the first release. If the one that prepared first then read the other's write
 Sorting by commit version would fix that case, but breaks real time unless every prepare asks too, and still misses a dependency
 through a client. An exact order needs a step in each participant between the last lock and the commit, or locks on partitions.
 
-While a home has no leader, writes wait in the watched partitions that hold its intents, and not only those of the locked keys.
+While a home has no leader, writes wait in the watched partitions that hold its intents, and not only those of the locked keys (HANG-65, open;
+`TestKnownBugWatchedPartitionWaitsForUnavailableHome`). Three ways out were considered, and none was built:
+
+| Way | Why not |
+|---|---|
+| The write passes, and its event waits | The first option above: the log is then out of order, and a reserved counter's values never existed in the promised one |
+| The write passes after 2 s, and the partition's watches end as too old | A cursor would no longer survive a failover, and a counter that follows expiries would lose them |
+| Nothing is readable before the watched parts are released | It locks the home; see [bug-loss-85-serial-order.md](bug-loss-85-serial-order.md) |
 
 ## Checks
 
@@ -99,7 +106,8 @@ without its failed evaluation, and keeping the prepares that wait for a reservat
 
 The simulation has no CPU limit, so slow links stood in for slow commits: checkouts through three nodes on one counter, and the homes' leader paused for 1 s.
 The figures are from one seed, 2 s and more after the pause.
-The two fixes pass 100 seeds of the order checker, but are not applied, because the whole simulation has not run with them.
+Both fixes were applied later, with the whole simulation. With the first, a reservation lasted 127 to 138 ms from 2.5 s after the pause on, in four seeds.
+Without it, two of them stayed at 190 to 225 ms (`TestWatchedCounterRecoversFromPauseOfHomes`). The second was not measured again.
 
 | Cause | Load | Before | After |
 |---|---|---|---|

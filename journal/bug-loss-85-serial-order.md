@@ -1,0 +1,42 @@
+# A watch's order can contradict the serial order of two overlapping transactions (LOSS-85, open)
+
+Listed from [watch-commit-order.md](watch-commit-order.md) by a model's review. A model reproduced it, built one fix, and withdrew it.
+
+## Reproduction
+
+`TestKnownBugWatchContradictsSerialOrder`. A prepares a seat in a watched section, and B then prepares another. B commits. A commits on the condition that B's other
+record exists. The section releases them in the order of their prepares, so the watch shows A without B, until the next event.
+
+It needs two transactions whose calls overlap, and that share no key in the partition. No event is lost or repeated, and each key's events are right.
+
+## Why no cheap fix exists
+
+A transaction takes its place in the serial order at its home's commit, which locks nothing beforehand. Let A and B have different homes, and both be prepared in the partition.
+In one run, B commits, its caller writes a key of A's home, and A's commit reads that. In the mirror run, A and B change roles. The partition can receive
+the same messages in both, since versions of different shards are unrelated, and clocks are not exact to one commit. The runs need opposite orders.
+
+So an exact order needs one of three things:
+
+| Option | Result |
+|---|---|
+| A and B are never undecided in the partition together: one write intent at a time | Built, in the commit "Try one write intent at a time in a watched partition". The test passes. See the table below |
+| The home locks too, and a step in the partition fixes the order before anything is readable | Not built. It would also end HANG-65 and WATCH-4, since nothing could have committed behind the partition's back. But a home's keys would then stay locked for two or three commits, so a hot counter in the home, which is the only exact one, would take about 100 checkouts a second whenever any seat is watched |
+| A commit waits until the clocks' error has passed | Not built. It adds 200 ms to each transaction, with its locks held |
+
+Sorting by commit version or hybrid time fixes this test, but not a dependency through two clients. It also lets a wrong clock, or a shard with higher versions,
+put a transaction before one that was acknowledged before it was sent, which holds exactly today.
+
+## Measured
+
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --duration 8s --no-split --base-rate 500`, on tmpfs and four cores of a shared machine. The builds alternated.
+
+| Further flags | Build | Applied a second | Failed | Write p50; p99 (ms) | Lag p99 (ms) | Servers' us a write |
+|---|---|---|---|---|---|---|
+| `--mix checkout --rate 2500 --watchers 1024` | v0.5.0 | 2,499, 2,491, 2,496 | 0 | 7.9, 9.3, 9.4; 19, 68, 27 | 12, 31, 13 | 640, 595, 428 |
+| | with the other fixes of watches | 2,494, 2,509, 2,493 | 0 | 10.8, 9.0, 9.7; 48, 32, 59 | 19, 12, 22 | 544, 581, 609 |
+| | and one intent at a time | 2,501, 764, 669 | 0, 2,768, 3,006 | 8.8, 6,554, 7,700; 40, 10,027, 10,027 | 11, 65, 51 | 672, 3,297, 4,320 |
+| `--mix checkout-one-counter --rate 2000 --watchers 1` | v0.5.0 | 2,010, 2,011, 2,009 | 0 | 3.2, 2.5, 2.7; 19, 10, 16 | 10, 8.8, 11 | 848, 1,158, 1,063 |
+| | with the other fixes of watches | 2,008, 2,010, 2,009 | 0 | 4.0, 2.4, 2.8; 28, 10, 10 | 12, 4.4, 8.6 | 755, 1,129, 1,172 |
+| | and one intent at a time | 42, 29, 38 | about 13,000 | 9,568; 10,027 | 20, 17, 17 | over 60,000 |
+
+With that fix, any reader who opens a watch can stop the sale. That is worse than the bug, so it was undone.
