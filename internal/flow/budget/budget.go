@@ -40,7 +40,7 @@ type Limits struct {
 	CacheBytes, TableIndexBytes int64
 }
 
-// Budget holds the shares of one node. Together they take 85% of its memory,
+// Budget holds the shares of one node. Together they take 92% of its memory,
 // and are seldom all full. What they leave is for splits, snapshots and garbage.
 type Budget struct {
 	Limits Limits
@@ -67,6 +67,8 @@ type Budget struct {
 	// UnappliedEntries covers the committed entries that wait for their stores, and a leader's writes from
 	// their fetch on. A replica without room takes no more. In Queues, a backlog could take that room and never drain.
 	UnappliedEntries *Pool
+	// Locks covers the replicas' tables of transactions, of which a leader holds a second copy. It fits both of the largest transaction.
+	Locks *Pool
 	// WatchEvents covers the events that wait for watchers, and ExpiryIndexes the keys whose expiries leaders must log.
 	WatchEvents, ExpiryIndexes *Pool
 
@@ -100,6 +102,7 @@ func New(limits Limits) *Budget {
 		Queues:            NewPool(getShare(8, 512<<20)),
 		Retries:           NewPool(getShare(5, 1<<30)),
 		UnappliedEntries:  NewPool(getShare(5, 4<<30)),
+		Locks:             NewPool(getShare(7, 1<<30)),
 		WatchEvents:       NewPool(getShare(3, 1<<30)),
 		ExpiryIndexes:     NewPool(getShare(2, 1<<30)),
 		PaceAllocation:    func(int) {},
@@ -112,7 +115,7 @@ func (b *Budget) ListPools() map[string]*Pool {
 	return map[string]*Pool{
 		"requests": b.Requests, "responses": b.Responses, "queues": b.Queues,
 		"retries": b.Retries, "unapplied_entries": b.UnappliedEntries, "streams": b.Streams,
-		"watch_events": b.WatchEvents, "expiry_indexes": b.ExpiryIndexes,
+		"watch_events": b.WatchEvents, "expiry_indexes": b.ExpiryIndexes, "locks": b.Locks,
 	}
 }
 

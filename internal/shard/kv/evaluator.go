@@ -56,6 +56,9 @@ type Base struct {
 	Txns    *txntable.Table
 	// RetryPool is charged for all retry tables of the node. It may be nil.
 	RetryPool *budget.Pool
+	// LockPool is charged for all the node's tables of transactions, and LockAccount for the Evaluator's. Both may be nil.
+	LockPool    *budget.Pool
+	LockAccount *budget.Account
 	// OnExpiringRecord, if set, learns of each record with a TTL that the Evaluator writes, and when to check it.
 	OnExpiringRecord func(userKey []byte, expiry, checkTime ids.Timestamp)
 }
@@ -69,6 +72,7 @@ type Evaluator struct {
 	retries        *RetryTable
 	txns           *txntable.Table
 	contentions    contentionTable
+	lockMemory     lockMemory
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
@@ -113,6 +117,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		receiptStarts: base.ReceiptStarts,
 		retries:       base.Retries,
 		txns:          base.Txns.Clone(),
+		lockMemory:    lockMemory{base.LockPool, base.LockAccount},
 		retryPool:     base.RetryPool,
 		records:       newOverlay(),
 		idempotency:   newOverlay(),

@@ -129,6 +129,10 @@ func (e *Evaluator) findConflictValue(write *Write, conflict *pb.Record) []byte 
 		}
 		return first.Current.GetValue()
 	}
+	// The retry of a commit carries the conflict of another partition.
+	if prepared := write.phase.GetPrepared().GetCurrent(); prepared != nil && prepared.Version == conflict.Version && bytes.Equal(prepared.Key, conflict.Key) {
+		return prepared.Value
+	}
 	return e.findOperandValue(write, conflict)
 }
 

@@ -53,6 +53,8 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 	reservations := e.stagePhase(write, response)
 	switch {
 	case response.Outcome != pb.Outcome_OUTCOME_APPLIED:
+	case phase.Kind == pb.TxnPhase_KIND_PREPARE && !e.hasRoomForStaged(write):
+		setRejection(txnTableFull, response)
 	case phase.Kind == pb.TxnPhase_KIND_PREPARE:
 		e.lockStaged(write, reservations, response)
 	case phase.Kind == pb.TxnPhase_KIND_COMMIT && !e.refuseUnorderedMutations(write, response):
@@ -197,5 +199,6 @@ func (e *Evaluator) reportCommit(attempt *pb.TxnAttempt, response *pb.Response) 
 
 func (e *Evaluator) logTxnChange(change *statepb.TxnChange) {
 	e.txns.ApplyChange(change)
+	e.chargeLocks()
 	e.entry.addTxnChange(change)
 }

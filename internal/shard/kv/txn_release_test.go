@@ -49,3 +49,20 @@ func TestReservationsOfPaddedCountersFromRelease1AreReleased(t *testing.T) {
 	s.evaluator.txns.ApplyChange(&statepb.TxnChange{Intent: intent})
 	s.requireCountersReleased(intent.Attempt, txntable.DescribeHolder(intent).Participant, intent.Version)
 }
+
+func TestRetryOfConflictOutsideHomeReturnsItsValue(t *testing.T) {
+	s := newTestShard(t)
+	current := &pb.Record{Key: []byte("seat"), Version: 7, Value: make([]byte, pb.MaxValueBytes)}
+	for sequence := range uint64(20) { // They pass what the home keeps of conflicts' values.
+		commit := newIncrement("order", 1)
+		commit.WriteId, current.Version = s.newWriteID(sequence+1, false), current.Version+1
+		commit.Phase = &pb.TxnPhase{
+			Kind: pb.TxnPhase_KIND_COMMIT, Attempt: &pb.TxnAttempt{}, Prepared: &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: current},
+		}
+		for range 2 {
+			response := s.execute(commit)
+			require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, response.Outcome)
+			require.Len(t, response.Current.Value, pb.MaxValueBytes)
+		}
+	}
+}

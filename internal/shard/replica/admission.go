@@ -33,7 +33,7 @@ func (l *leader) createQueues() {
 	pool := l.shared.Budget.Queues
 	l.clockGate.waiting, l.clockGate.disputed = admission.NewQueue[Call](pool), admission.NewQueue[Call](pool)
 	l.writes.queue = admission.NewWriteQueue[Call](pool)
-	l.writes.account = l.shared.Budget.UnappliedEntries.NewAccount()
+	l.writes.account, l.writes.lockAccount = l.shared.Budget.UnappliedEntries.NewAccount(), l.shared.Budget.Locks.NewAccount()
 	l.reads.Rounds, l.reads.readExecutor = reads.NewRounds[Call](pool), newReadExecutor(l.replica, true, l.reads.finishJob)
 }
 

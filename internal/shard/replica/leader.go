@@ -93,6 +93,7 @@ func newLeader(r *Replica) *leader {
 		}
 		a.queue.Post(func() {
 			base := a.startEvaluation(l.writes.versions)
+			base.LockPool, base.LockAccount = r.shared.Budget.Locks, l.writes.lockAccount
 			base.OnExpiringRecord = l.expiries.addWrittenRecord
 			hasLockWithTTL := base.Txns.HasTTL() // Its release does not pass the gate.
 			r.post(func() {

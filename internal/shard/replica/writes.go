@@ -33,8 +33,10 @@ type writePipeline struct {
 	versions *versioncache.Namespace
 	fetches  admission.Flow
 	// account is charged for the Pipeline, whose own limits hold for each shard.
-	account    *budget.Account
-	isTimerSet bool
+	account *budget.Account
+	// lockAccount is that of kv.Base.
+	lockAccount *budget.Account
+	isTimerSet  bool
 	// isYielding puts the queue's waiting tasks between two entries of a backlog. The first is then
 	// replicated, and further rows are fetched, while the second is evaluated.
 	isYielding bool
@@ -298,6 +300,7 @@ func (w *writePipeline) close() {
 	w.LeaveScheduler(w.leader.now)
 	w.versions.Close()
 	w.account.Close()
+	w.lockAccount.Close()
 	w.rerouteUnevaluated()
 	w.respondUnknown(w.AbandonProposed(math.MaxInt64), leadershipLost)
 }

@@ -1,0 +1,11 @@
+# CRASH-20: locks were outside the memory budget
+
+**Found by** the model tester `permissions`. Eighty transactions that each set the TTLs of 15 records of 1 MiB took all three nodes to 583 to 726 MiB, with a limit of 512.
+
+**Cause.** A lock holds a copy of its value, and the only bound was 32 MiB for each shard.
+
+**Fix.** Every replica charges its table to the pool `locks`, 7% of the memory, and a leader its second copy too. Past the pool, a leader refuses prepares of 16 KiB or more, and past one and a half times it, small ones in shards whose own table exceeds 256 KiB. Followers cannot refuse, so the bound on them is only approximate: it holds as far as their leaders' nodes have the same memory and hold similar shards.
+
+**Test.** `TestLocksOfAllShardsShareOnePool`. The tester's script peaked at 377 to 417 MiB in two runs on a shared machine.
+
+**Cost.** With 512 MiB, about two transactions of 15 MiB fit at once. In the script, which retries at once, 0 and 1 transactions applied, against 5 of 2,215 in the tester's run before: the attempts each take part of the pool, and are then refused.
