@@ -59,3 +59,22 @@ func newIdempotentPutIfAbsent(key string, index int) *pb.Request {
 	put.Txn.IdempotencyKey = fmt.Append(nil, index)
 	return put
 }
+
+// Each such read takes a fetch of its own, for which the small writes behind it wait.
+func TestKnownLargeValueIsNotFetchedAmongSmallWrites(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const writeCount = 10
+		setTTL := func() {
+			s.executeUnrecorded(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL, Key: []byte(rewrittenKey), TtlMs: 600_000}))
+		}
+		s.executeUnrecorded(NewPut(rewrittenKey, strings.Repeat("x", rewrittenValueBytes)))
+		setTTL()
+		fetchCount := 0
+		cancel := s.OnEachFailpoint(s.leader, "fetch.after", func(*Machine, string) { fetchCount++ })
+		for range writeCount {
+			setTTL()
+		}
+		cancel()
+		s.Less(fetchCount, 2*writeCount)
+	}, withLargeFiles)
+}

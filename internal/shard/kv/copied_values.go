@@ -4,7 +4,11 @@ import (
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
+
+// maxLargeKeyCount bounds Evaluator.largeKeys. A key that it forgets costs one more fetch among the small writes.
+const maxLargeKeyCount = 1024
 
 // EstimateCopiedBytes returns the size of the stored values that write would log if it were evaluated next: those
 // that it gets or whose TTL it changes, or that of its idempotency key's conflict. It omits the copies that a rate limit bounds.
@@ -29,7 +33,9 @@ func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
 	}
 	for index := range write.mutations {
 		if m := &write.mutations[index]; m.copiesValue() {
-			byteCount += readOperand(m.hashedKey)
+			valueBytes := readOperand(m.hashedKey)
+			e.recordValueSize(m.hash, valueBytes)
+			byteCount += valueBytes
 		} else if m.readsRecord() {
 			readOperand(m.hashedKey)
 		}
@@ -41,6 +47,23 @@ func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
 		return e.estimateConflictBytes(write, conflict)
 	}
 	return byteCount
+}
+
+func (e *Evaluator) recordValueSize(key keyHash, valueBytes int) {
+	if valueBytes < admission.MinLargeWriteBytes {
+		delete(e.largeKeys, key)
+		return
+	}
+	if e.largeKeys == nil || len(e.largeKeys) >= maxLargeKeyCount {
+		e.largeKeys = map[keyHash]bool{}
+	}
+	e.largeKeys[key] = true
+}
+
+// CopiesLargeValue reports, without a fetch, whether write copies a value that was large when a write last copied it.
+// A prepare comes again after each lock and each abort, and would read that value among the small writes every time.
+func (e *Evaluator) CopiesLargeValue(write *PreparedWrite) bool {
+	return len(e.largeKeys) > 0 && slices.ContainsFunc(write.mutations, func(m mutation) bool { return m.copiesValue() && e.largeKeys[m.hash] })
 }
 
 // copiesValue is true of a get, because the commit logs its record with the result.

@@ -73,6 +73,8 @@ type Evaluator struct {
 	txns           *txntable.Table
 	contentions    contentionTable
 	lockMemory     lockMemory
+	// largeKeys has some of the keys whose values were large when a write last copied them.
+	largeKeys map[keyHash]bool
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
@@ -176,7 +178,7 @@ func (e *Evaluator) FinishEntry(control []byte) []byte { return e.entry.finish(c
 
 // Trim frees the buffers that a burst of writes has grown.
 func (e *Evaluator) Trim() {
-	e.contentions = nil
+	e.contentions, e.largeKeys = nil, nil
 	e.entry.effects, e.entry.results, e.staged, e.conflictValues.index = nil, nil, nil, nil
 	if e.records.isEmpty() {
 		e.records = newOverlay()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -64,6 +65,19 @@ func (w *writePipeline) rerouteReclassified() {
 	}
 }
 
+// rerouteKnownLarge takes small writes of the given total size, and returns those that may be fetched as such.
+func (w *writePipeline) rerouteKnownLarge(calls []Call, size int) ([]Call, int) {
+	calls = slices.DeleteFunc(calls, func(call Call) bool {
+		isLarge := w.CopiesLargeValue(call.GetWrite())
+		if isLarge {
+			size -= call.GetSize()
+			call.RerouteAsLarge()
+		}
+		return isLarge
+	})
+	return calls, size
+}
+
 func (w *writePipeline) proposeAndFetch() {
 	l := w.leader
 	if !l.canPropose() {
@@ -106,6 +120,9 @@ func (w *writePipeline) startFetches() {
 		calls, size, expired := popWrites(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
 		if len(calls)+len(expired) == 0 {
 			return
+		}
+		if !isLarge {
+			calls, size = w.rerouteKnownLarge(calls, size)
 		}
 		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) == 0 {
 			continue

@@ -1,6 +1,14 @@
 package writepipeline
 
-import "github.com/finchline/splitkv/internal/flow/admission"
+import (
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/shard/kv"
+)
+
+// CopiesLargeValue is kv.Evaluator.CopiesLargeValue.
+func (p *Pipeline[C]) CopiesLargeValue(write *kv.PreparedWrite) bool {
+	return p.evaluator.CopiesLargeValue(write)
+}
 
 // reclassifyWrites removes from a fetch of small writes those that would log large stored
 // values, for TakeReclassified. It returns the stored bytes that the remaining writes would log.
