@@ -198,14 +198,13 @@ func (f *followers) isCurrent(id ids.ReplicaID) bool {
 		applied >= f.recentTicks[currentLagTicks-1].commit && f.leader.group.log.BytesAfter(applied) <= currentLagBytes
 }
 
-// getReplicatedCommit returns the commit index of the newest earlier tick whose
-// entries have all committed since, or zero if replication is slower than that.
-// A follower's report is as old as the latency of replication, so on a busy
-// shard even one that applies at once cannot report a later index.
+// getReplicatedCommit returns the commit index of a third more than the latency of replication ago, or
+// zero if replication is slower than recentTicks. A follower's report is as old as that latency, and on
+// a busy shard also by the time to apply an entry and to send the next report, so none can have a later index.
 func (f *followers) getReplicatedCommit() ids.Index {
-	for _, tick := range f.recentTicks[1:] {
-		if tick.last <= f.leader.group.commit {
-			return tick.commit
+	for age := 1; age < len(f.recentTicks); age++ {
+		if f.recentTicks[age].last <= f.leader.group.commit {
+			return f.recentTicks[min(age+age/3, len(f.recentTicks)-1)].commit
 		}
 	}
 	return 0
