@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
@@ -94,7 +95,7 @@ func (s *recoverySurvey) start() {
 				s.result.SilenceMillis[uint64(silence.Node)] = silence.Duration.Milliseconds()
 			}
 		}
-		s.result.ClusterTimeMicros = int64(n.ClusterTime())
+		s.result.ClusterTimeMicros, s.result.WallTimeMicros = int64(n.ClusterTime()), int64(n.shared.Runtime.Now())
 		n.shared.Runtime.Go(func() { s.describeReplicas(n.shared.Catalog.Shards()) })
 	})
 }
@@ -127,6 +128,7 @@ func (s *recoverySurvey) describeReplicas(shards []ids.ShardID) {
 		record := n.shared.Catalog.Get(shard.ShardID())
 		return record != nil && !isTombstone(record) || n.routes.IsSuperseded(shard)
 	})
+	shardrecovery.LimitTxnChanges(s.result.Replicas)
 	s.done(&recoverypb.StepResponse{Survey: s.result}, nil)
 }
 
@@ -134,20 +136,24 @@ func (s *recoverySurvey) describeReplicas(shards []ids.ShardID) {
 func (s *recoverySurvey) describeRunningReplica(record *statepb.Catalog, applied statemachine.Applied, state *recoverypb.ReplicaState) {
 	log := s.node.shared.Log.Group(record.Shard.ShardID())
 	last := log.LastEntry()
+	shard, err := s.node.replicas.findCommittedVoters(record)
+	if err == nil && len(s.request.LostShards) > 0 {
+		applied, err = rebuild.PredictState(applied, log, min(log.HardState().Commit, last.Index), nil)
+	}
 	// A deposed leader's uncommitted entries can be later than writes that its successor has acknowledged.
-	committedTime := applied.LogTime
-	committed, err := s.node.replicas.findCommittedVoters(record)
-	if err == nil && slices.ContainsFunc(s.request.LostShards, func(lost *pb.Shard) bool { return shardrecovery.SharesKeys(lost, committed) }) {
-		applied, err = rebuild.PredictState(applied, log, last.Index)
+	committed, uncommittedWrites := applied, []keys.Range(nil)
+	if err == nil && slices.ContainsFunc(s.request.LostShards, func(lost *pb.Shard) bool { return shardrecovery.SharesKeys(lost, shard) }) {
+		applied, err = rebuild.PredictState(applied, log, last.Index, func(span keys.Range) { uncommittedWrites = append(uncommittedWrites, span) })
 	}
 	if err != nil || last.Index < applied.Entry.Index {
 		return
 	}
-	state.Status, state.Shard = recoverypb.ReplicaState_STATUS_RUNNING, committed
+	state.Status, state.Shard = recoverypb.ReplicaState_STATUS_RUNNING, shard
 	state.LastTerm, state.LastIndex = uint64(last.Term), uint64(last.Index)
-	state.LastVersion, state.LogTimeMicros = uint64(applied.LastVersion), int64(committedTime)
+	state.LastVersion, state.CommittedVersion, state.LogTimeMicros = uint64(applied.LastVersion), uint64(committed.LastVersion), int64(committed.LogTime)
 	for _, child := range applied.Split.ListChildIDs() {
 		state.LastChildId = max(state.LastChildId, uint64(child))
 	}
-	state.TxnChanges = shardrecovery.SelectTxnChanges(applied.Txns, s.request)
+	contents := shardrecovery.ReplicaLog{CommittedTxns: committed.Txns, Txns: applied.Txns, UncommittedWrites: uncommittedWrites}
+	shardrecovery.DescribeLosses(state, contents, s.request.LostShards, max(len(s.node.replicas.list()), 1))
 }

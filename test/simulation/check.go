@@ -62,9 +62,7 @@ func (c *Cluster) Check() Report {
 	c.TxnHistory.checkOperations(final)
 	c.checkBackups(final)
 	c.History.checkLinearizability(final)
-	if !c.hasRecoveredShards { // The entries of a shard's only voter cross no network.
-		c.monitor.checkOwners(summary, final)
-	}
+	c.monitor.checkOwners(summary, final)
 	var err error
 	report.RangeDeleteCount, err = c.rangeHistory.Check()
 	c.requireNoError(err, "check range deletes")

@@ -81,7 +81,6 @@ type Cluster struct {
 	rangeHistory          rangehistory.History
 	openRequestCount      int
 	hasLostStore          bool
-	hasRecoveredShards    bool
 	splitIDs              []uint64 // of the splits that commands began
 	backups               []*Backup
 	verified              map[verificationKey]bool

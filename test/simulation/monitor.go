@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -22,6 +23,8 @@ import (
 type monitor struct {
 	cluster *Cluster
 	shards  map[ids.ShardID]*observedShard
+	// rebuilds holds the orders for the user shards that recoveries have created, or have tried to.
+	rebuilds []*recoverypb.Rebuild
 }
 
 type observedShard struct {
@@ -88,6 +91,28 @@ func (m *monitor) observeMessage(sender *incarnation, message *peerpb.ReplicaMes
 		m.addEntries(shardID, leader, raft)
 		m.commitEntries(shardID, leader.last, ids.Index(raft.Commit))
 	}
+}
+
+func (m *monitor) observeRecoveryStep(request *recoverypb.StepRequest) {
+	for _, order := range request.GetRebuild().GetRebuilds() {
+		if order.Shard.ShardID() != ids.SystemShard {
+			m.rebuilds = append(m.rebuilds, order)
+		}
+	}
+}
+
+// findLastRebuild returns the ID of the last recovered shard before descendant that has held key, or zero.
+func (m *monitor) findLastRebuild(key []byte, descendant ids.ShardID) (shardID uint64) {
+	for _, order := range m.rebuilds {
+		if order.Shard.ShardID() < descendant && order.Shard.Range().Contains(key) {
+			shardID = max(shardID, order.Shard.Id)
+		}
+	}
+	return shardID
+}
+
+func (m *monitor) isRecovered(span keys.Range) bool {
+	return slices.ContainsFunc(m.rebuilds, func(order *recoverypb.Rebuild) bool { return order.Shard.Range().Overlaps(span) })
 }
 
 // countUnappliedChanges follows the log of a vote request's sender. Quorums that are two changes apart need not intersect.
@@ -161,11 +186,12 @@ func (s logSummary) findRecord(shardID ids.ShardID, id uint64) *pb.Split {
 	return s.splits[ids.SplitID(id)]
 }
 
-// checkMerges requires that both parents of each merge have frozen, or neither.
+// checkMerges requires that both parents of each merge have frozen, or neither, unless a recovery has replaced one.
 func (m *monitor) checkMerges(summary logSummary) {
 	for _, id := range slices.Sorted(maps.Keys(summary.splits)) {
 		record, claim := summary.splits[id], summary.claims[id]
-		if record.IsMerge() && (record.State == pb.Split_STATE_COMPLETED) != (claim.GetState() == pb.Split_STATE_COMPLETED) {
+		isReplaced := func(parent *pb.Split_Parent) bool { return m.isRecovered(parent.Shard.Range()) }
+		if record.IsMerge() && !slices.ContainsFunc(record.Parents, isReplaced) && (record.State == pb.Split_STATE_COMPLETED) != (claim.GetState() == pb.Split_STATE_COMPLETED) {
 			m.cluster.Failf("the parents of merge %d disagree: {%v} and {%v}", id, record, claim)
 		}
 	}
@@ -224,6 +250,9 @@ func (m *monitor) summarizeEntry(summary logSummary, shardID ids.ShardID, logged
 // checkOwners checks that each key had one writable owner at a time: every
 // write took effect in exactly one log, and in version order a partition's
 // owner changed only from a shard to one of its descendants.
+//
+// In a recovered range, a write may be in no observed log: the recovery commits
+// the survivor's last entries, and those of a shard's only voter cross no network.
 func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
 	m.checkMerges(summary)
 	creations := map[ids.ShardID]*pb.Split{}
@@ -234,12 +263,16 @@ func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
 			}
 		}
 	}
+	for _, order := range m.rebuilds {
+		creations[order.Shard.ShardID()] = &pb.Split{ParentId: order.SourceShardId}
+	}
 	var markers []*pb.Record
 	for _, operation := range m.cluster.History.operations {
 		marker, owners := final[string(operation.markerKey)], summary.owners[string(operation.markerKey)]
 		switch {
 		case marker != nil && len(owners) == 1:
 			markers = append(markers, marker)
+		case len(owners) == 0 && m.isRecovered(keys.GetPartitionRange(operation.markerKey)):
 		case marker != nil || len(owners) > 0:
 			m.cluster.Failf("shards %v committed a write that ended as {%v}: %v", owners, marker, operation)
 		}
@@ -251,6 +284,9 @@ func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
 		ancestor := owner
 		for ancestor != 0 && ancestor != lastOwners[partition] {
 			creation := creations[ancestor]
+			if creation == nil { // A recovered shard may have split while it had one voter.
+				creation = &pb.Split{ParentId: m.findLastRebuild(marker.Key, ancestor)}
+			}
 			if ancestor = ids.ShardID(creation.GetParentId()); creation.IsMerge() && partition >= string(creation.Key) {
 				ancestor = ids.ShardID(creation.Parents[1].Id)
 			}

@@ -56,12 +56,21 @@ func TestRecoveryReportsTransactionsThatItMayDivide(t *testing.T) {
 			s.Equal("sold", string(s.executeUnrecordedThrough(gateway, NewGet(loss.participantKey)).Records[0].Value))
 			return
 		}
-		s.Len(transactions, 1)
+		if !loss.expected.Committed && loss.homeKey == lostTxnKey { // No other shard knows of the commit, and so none has a link.
+			s.Len(transactions, 1)
+		} else {
+			s.Len(transactions, 2)
+			s.True(containsKey(transactions[1].SurvivingRanges, healthyTxnKey))
+		}
 		expected := loss.expected.CloneVT()
 		expected.Id, expected.StartTimeMicros, expected.Home = transactions[0].Id, transactions[0].StartTimeMicros, []byte(loss.homeKey[:2])
 		s.True(expected.EqualVT(transactions[0]), "%v", transactions[0])
 		s.Zero(s.executeUnrecordedThrough(gateway, NewGet(loss.missingKey)).Records[0].Version)
 	}, withTwoShards, withNodeCount(9))
+}
+
+func containsKey(ranges []*pb.KeyRange, key string) bool {
+	return slices.ContainsFunc(ranges, func(listed *pb.KeyRange) bool { return listed.Range().Contains([]byte(key)) })
 }
 
 func releaseFilter(filter *Filter) func(*Machine) { return func(*Machine) { filter.Release() } }

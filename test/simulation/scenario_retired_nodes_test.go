@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // recoverWithout blocks all links between group and the other machines, and runs request on those.
@@ -27,16 +29,22 @@ func (s *scenario) recoverWithout(group []*Machine, request *pb.RecoverShardsReq
 	return report
 }
 
-// requireNoService sends each of retired reads and writes with generation.
-func (s *scenario) requireNoService(retired []*Machine, generation uint64) {
+// listServedRequests sends each of retired reads and writes with generation.
+func (s *scenario) listServedRequests(retired []*Machine, generation uint64) (served []string) {
 	for range 3 {
 		for _, m := range retired {
 			for _, request := range []*pb.Request{NewPut("z#key", "lost"), NewGet("z#key")} {
-				request.Generation = generation
-				s.NotEqual(pb.Outcome_OUTCOME_APPLIED, s.sendUnrecorded(m, request).GetOutcome(), "%s served {%v}", m.Name, request)
+				if request.Generation = generation; s.sendUnrecorded(m, request).GetOutcome() == pb.Outcome_OUTCOME_APPLIED {
+					served = append(served, fmt.Sprintf("%s served {%v}", m.Name, request))
+				}
 			}
 		}
 	}
+	return served
+}
+
+func (s *scenario) requireNoService(retired []*Machine, generation uint64) {
+	s.Empty(s.listServedRequests(retired, generation))
 }
 
 // requireNoEarlyAnswer sends m a read and a write, and requires that neither is served within 1.5 s.
@@ -102,6 +110,33 @@ func TestRetiredNodesThatWereNotPoweredOffWaitForTheirNotice(t *testing.T) {
 		s.Network.Heal()
 		s.WaitUntil("the retired node exits", func() bool { return s.leader.ID != retiredID })
 	}, withNodeCount(6))
+}
+
+// This is the strict form of the test above. See journal/bug-loss-80-retired-majority-serves.md.
+func TestKnownBugRetiredNodesThatReachNoLiveNodeServeAgain(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"restarted", "resumed", "never stopped"} {
+		runParallel(t, variant, func(t *testing.T) {
+			s := newScenario(t, 1, []scenarioOption{withNodeCount(6)})
+			retired := []*Machine{s.leader, s.other}
+			var starts []func()
+			for _, m := range retired {
+				switch variant {
+				case "restarted":
+					m.Kill()
+					starts = append(starts, m.Start)
+				case "resumed":
+					starts = append(starts, m.Pause())
+				}
+			}
+			s.recoverWithout(retired, newRecoveryOfAll())
+			for _, start := range starts {
+				start()
+			}
+			served := s.listServedRequests(retired, 0)
+			knownbugs.ExpectFailure(t, "LOSS-80", len(served) > 0, fmt.Sprintf("the retired nodes served %d requests", len(served)))
+		})
+	}
 }
 
 func TestResumedSoleVoterWaitsForNoticeOfRetirement(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
@@ -33,7 +34,7 @@ func (r RecoveryNetwork) RecoverShards(request *pb.RecoverShardsRequest) (*pb.Re
 		request.DryRun, request.LostNodeIds = false, planned.LostNodeIds
 	}
 	m := r.Coordinator
-	r.process, m.cluster.hasRecoveredShards = m.running, m.cluster.hasRecoveredShards || !request.DryRun
+	r.process = m.running
 	response, err := shardrecovery.RecoverShards(shardrecovery.Options{
 		Network: r, Logger: m.cluster.newLogger(), Self: &pb.Node{Id: uint64(m.ID), Address: m.Name},
 	}, request)
@@ -47,6 +48,9 @@ func (r RecoveryNetwork) Sleep(duration time.Duration) error {
 	return nil
 }
 
+// Now implements shardrecovery.Network.
+func (r RecoveryNetwork) Now() ids.Timestamp { return r.Coordinator.cluster.Now() }
+
 // CallNodes implements shardrecovery.Network.
 func (r RecoveryNetwork) CallNodes(calls []*shardrecovery.Call) {
 	if r.BeforeCalls != nil {
@@ -55,6 +59,7 @@ func (r RecoveryNetwork) CallNodes(calls []*shardrecovery.Call) {
 	c := r.Coordinator.cluster
 	receivers, hasReturned := make([]*incarnation, len(calls)), false
 	for index, call := range calls {
+		c.monitor.observeRecoveryStep(call.Request)
 		target := c.FindMachine(call.NodeID)
 		call.Err = shardrecovery.ErrNotRunning
 		if r.process.isDead || target == nil || !target.IsRunning() || target != r.Coordinator && c.Network.getLink(r.Coordinator, target).isBlocked {

@@ -36,8 +36,10 @@ type RecoverShardsRequest struct {
 	// The advertised address of each member that answers the caller, by node ID. The node
 	// that gets the request may have been down for long, and know none of them.
 	LiveNodeAddresses map[uint64]string `protobuf:"bytes,230,rep,name=live_node_addresses,json=liveNodeAddresses,proto3" json:"live_node_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional: the caller's wall clock. A survivor's clock must agree with most of this and the live nodes' clocks.
+	CallerTimeMicros int64 `protobuf:"varint,231,opt,name=caller_time_micros,json=callerTimeMicros,proto3" json:"caller_time_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverShardsRequest) Reset() {
@@ -119,19 +121,33 @@ func (x *RecoverShardsRequest) GetLiveNodeAddresses() map[uint64]string {
 	return nil
 }
 
+func (x *RecoverShardsRequest) GetCallerTimeMicros() int64 {
+	if x != nil {
+		return x.CallerTimeMicros
+	}
+	return 0
+}
+
 type RecoverShardsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that the recovery retires.
 	LostNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The system shard first, then in key order.
-	Shards       []*ShardRecovery        `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardRecovery `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The oldest first. The one without an id stands for the finished ones, and is the last.
 	Transactions []*UncertainTransaction `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// If set, transactions lacks up to this many unfinished ones, which began at or after omitted_since_micros.
+	OmittedTransactionCount uint64 `protobuf:"varint,230,opt,name=omitted_transaction_count,json=omittedTransactionCount,proto3" json:"omitted_transaction_count,omitempty"`
+	OmittedSinceMicros      int64  `protobuf:"varint,231,opt,name=omitted_since_micros,json=omittedSinceMicros,proto3" json:"omitted_since_micros,omitempty"`
 	// Shards without a majority that the request did not select.
 	OtherLostShardIds []uint64 `protobuf:"varint,4,rep,packed,name=other_lost_shard_ids,json=otherLostShardIds,proto3" json:"other_lost_shard_ids,omitempty"`
 	// While this is set, a recovered shard gets no further replica.
 	AutomationFrozen bool `protobuf:"varint,5,opt,name=automation_frozen,json=automationFrozen,proto3" json:"automation_frozen,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Like automation_frozen, these are the newest that a live node has. A recovery of the system shard loses later changes.
+	Archive       *ArchiveConfig     `protobuf:"bytes,232,opt,name=archive,proto3" json:"archive,omitempty"`
+	Replication   *ReplicationPolicy `protobuf:"bytes,233,opt,name=replication,proto3" json:"replication,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverShardsResponse) Reset() {
@@ -185,6 +201,20 @@ func (x *RecoverShardsResponse) GetTransactions() []*UncertainTransaction {
 	return nil
 }
 
+func (x *RecoverShardsResponse) GetOmittedTransactionCount() uint64 {
+	if x != nil {
+		return x.OmittedTransactionCount
+	}
+	return 0
+}
+
+func (x *RecoverShardsResponse) GetOmittedSinceMicros() int64 {
+	if x != nil {
+		return x.OmittedSinceMicros
+	}
+	return 0
+}
+
 func (x *RecoverShardsResponse) GetOtherLostShardIds() []uint64 {
 	if x != nil {
 		return x.OtherLostShardIds
@@ -199,6 +229,20 @@ func (x *RecoverShardsResponse) GetAutomationFrozen() bool {
 	return false
 }
 
+func (x *RecoverShardsResponse) GetArchive() *ArchiveConfig {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *RecoverShardsResponse) GetReplication() *ReplicationPolicy {
+	if x != nil {
+		return x.Replication
+	}
+	return nil
+}
+
 type ShardRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest known descriptor of the lost shard, reduced to the keys that no newer shard owns.
@@ -209,8 +253,11 @@ type ShardRecovery struct {
 	Survivors []*SurvivingReplica `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// Live nodes whose stores of the range are corrupt or unreadable.
 	DamagedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=damaged_node_ids,json=damagedNodeIds,proto3" json:"damaged_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These cover the keys that the survivor's log writes beyond its commit index. The recovery applies those
+	// writes, because they may have been acknowledged. They may also have ended as a conflict, or as rejected.
+	UncommittedRanges []*KeyRange `protobuf:"bytes,230,rep,name=uncommitted_ranges,json=uncommittedRanges,proto3" json:"uncommitted_ranges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardRecovery) Reset() {
@@ -271,6 +318,67 @@ func (x *ShardRecovery) GetDamagedNodeIds() []uint64 {
 	return nil
 }
 
+func (x *ShardRecovery) GetUncommittedRanges() []*KeyRange {
+	if x != nil {
+		return x.UncommittedRanges
+	}
+	return nil
+}
+
+type KeyRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Inclusive.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive; empty means no upper bound. For one key, it is start and a zero byte.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeyRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type SurvivingReplica struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -286,7 +394,7 @@ type SurvivingReplica struct {
 
 func (x *SurvivingReplica) Reset() {
 	*x = SurvivingReplica{}
-	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +406,7 @@ func (x *SurvivingReplica) String() string {
 func (*SurvivingReplica) ProtoMessage() {}
 
 func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +419,7 @@ func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivingReplica.ProtoReflect.Descriptor instead.
 func (*SurvivingReplica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SurvivingReplica) GetNodeId() uint64 {
@@ -356,19 +464,22 @@ type UncertainTransaction struct {
 	// The partition of its first operation.
 	Home            []byte `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	StartTimeMicros int64  `protobuf:"varint,3,opt,name=start_time_micros,json=startTimeMicros,proto3" json:"start_time_micros,omitempty"`
-	// If set, it has committed. Otherwise no replica knows whether it has.
+	// If set, it has committed, or the recovery commits it. Otherwise no replica knows whether it has.
 	Committed bool `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
 	// Of a committed one: one key of each partition whose writes may be lost.
 	UnconfirmedKeys [][]byte `protobuf:"bytes,5,rep,name=unconfirmed_keys,json=unconfirmedKeys,proto3" json:"unconfirmed_keys,omitempty"`
 	// Of any other: the prepared writes, which the recovery discards.
 	DiscardedWrites []*DiscardedWrite `protobuf:"bytes,6,rep,name=discarded_writes,json=discardedWrites,proto3" json:"discarded_writes,omitempty"`
+	// Without an id: these cover each surviving part of a committed transaction of which a
+	// recovered shard may lack another part. They can also cover keys that no such transaction wrote.
+	SurvivingRanges []*KeyRange `protobuf:"bytes,230,rep,name=surviving_ranges,json=survivingRanges,proto3" json:"surviving_ranges,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UncertainTransaction) Reset() {
 	*x = UncertainTransaction{}
-	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +491,7 @@ func (x *UncertainTransaction) String() string {
 func (*UncertainTransaction) ProtoMessage() {}
 
 func (x *UncertainTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +504,7 @@ func (x *UncertainTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncertainTransaction.ProtoReflect.Descriptor instead.
 func (*UncertainTransaction) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UncertainTransaction) GetId() string {
@@ -438,20 +549,29 @@ func (x *UncertainTransaction) GetDiscardedWrites() []*DiscardedWrite {
 	return nil
 }
 
+func (x *UncertainTransaction) GetSurvivingRanges() []*KeyRange {
+	if x != nil {
+		return x.SurvivingRanges
+	}
+	return nil
+}
+
 type DiscardedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A put, a deletion or an increment.
-	Kind          Mutation_Kind `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.Mutation_Kind" json:"kind,omitempty"`
-	Key           []byte        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte        `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Delta         int64         `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind  Mutation_Kind `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.Mutation_Kind" json:"kind,omitempty"`
+	Key   []byte        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte        `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Delta int64         `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// The report has no space for the value of this put.
+	IsValueOmitted bool `protobuf:"varint,230,opt,name=is_value_omitted,json=isValueOmitted,proto3" json:"is_value_omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiscardedWrite) Reset() {
 	*x = DiscardedWrite{}
-	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +583,7 @@ func (x *DiscardedWrite) String() string {
 func (*DiscardedWrite) ProtoMessage() {}
 
 func (x *DiscardedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_splitkv_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +596,7 @@ func (x *DiscardedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedWrite.ProtoReflect.Descriptor instead.
 func (*DiscardedWrite) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_splitkv_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiscardedWrite) GetKind() Mutation_Kind {
@@ -507,12 +627,19 @@ func (x *DiscardedWrite) GetDelta() int64 {
 	return 0
 }
 
+func (x *DiscardedWrite) GetIsValueOmitted() bool {
+	if x != nil {
+		return x.IsValueOmitted
+	}
+	return false
+}
+
 var File_api_splitkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/splitkv/v1/recovery.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xfd\x02\n" +
+	"splitkv.v1\x1a\x1bapi/splitkv/v1/backup.proto\x1a\x17api/splitkv/v1/kv.proto\x1a api/splitkv/v1/replication.proto\"\xac\x03\n" +
 	"\x14RecoverShardsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x17\n" +
@@ -521,41 +648,52 @@ const file_api_splitkv_v1_recovery_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x05 \x03(\x04R\vlostNodeIds\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
 	"allowEmpty\x12h\n" +
-	"\x13live_node_addresses\x18\xe6\x01 \x03(\v27.splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntryR\x11liveNodeAddresses\x1aD\n" +
+	"\x13live_node_addresses\x18\xe6\x01 \x03(\v27.splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntryR\x11liveNodeAddresses\x12-\n" +
+	"\x12caller_time_micros\x18\xe7\x01 \x01(\x03R\x10callerTimeMicros\x1aD\n" +
 	"\x16LiveNodeAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfa\x03\n" +
 	"\x15RecoverShardsResponse\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x04R\vlostNodeIds\x121\n" +
 	"\x06shards\x18\x02 \x03(\v2\x19.splitkv.v1.ShardRecoveryR\x06shards\x12D\n" +
-	"\ftransactions\x18\x03 \x03(\v2 .splitkv.v1.UncertainTransactionR\ftransactions\x12/\n" +
+	"\ftransactions\x18\x03 \x03(\v2 .splitkv.v1.UncertainTransactionR\ftransactions\x12;\n" +
+	"\x19omitted_transaction_count\x18\xe6\x01 \x01(\x04R\x17omittedTransactionCount\x121\n" +
+	"\x14omitted_since_micros\x18\xe7\x01 \x01(\x03R\x12omittedSinceMicros\x12/\n" +
 	"\x14other_lost_shard_ids\x18\x04 \x03(\x04R\x11otherLostShardIds\x12+\n" +
-	"\x11automation_frozen\x18\x05 \x01(\bR\x10automationFrozen\"\xc0\x01\n" +
+	"\x11automation_frozen\x18\x05 \x01(\bR\x10automationFrozen\x124\n" +
+	"\aarchive\x18\xe8\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\x12@\n" +
+	"\vreplication\x18\xe9\x01 \x01(\v2\x1d.splitkv.v1.ReplicationPolicyR\vreplication\"\x86\x02\n" +
 	"\rShardRecovery\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12 \n" +
 	"\fnew_shard_id\x18\x02 \x01(\x04R\n" +
 	"newShardId\x12:\n" +
 	"\tsurvivors\x18\x03 \x03(\v2\x1c.splitkv.v1.SurvivingReplicaR\tsurvivors\x12(\n" +
-	"\x10damaged_node_ids\x18\x04 \x03(\x04R\x0edamagedNodeIds\"\xaa\x01\n" +
+	"\x10damaged_node_ids\x18\x04 \x03(\x04R\x0edamagedNodeIds\x12D\n" +
+	"\x12uncommitted_ranges\x18\xe6\x01 \x03(\v2\x14.splitkv.v1.KeyRangeR\x11uncommittedRanges\"2\n" +
+	"\bKeyRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xaa\x01\n" +
 	"\x10SurvivingReplica\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12&\n" +
-	"\x0flog_time_micros\x18\x05 \x01(\x03R\rlogTimeMicros\"\xf6\x01\n" +
+	"\x0flog_time_micros\x18\x05 \x01(\x03R\rlogTimeMicros\"\xb8\x02\n" +
 	"\x14UncertainTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\fR\x04home\x12*\n" +
 	"\x11start_time_micros\x18\x03 \x01(\x03R\x0fstartTimeMicros\x12\x1c\n" +
 	"\tcommitted\x18\x04 \x01(\bR\tcommitted\x12)\n" +
 	"\x10unconfirmed_keys\x18\x05 \x03(\fR\x0funconfirmedKeys\x12E\n" +
-	"\x10discarded_writes\x18\x06 \x03(\v2\x1a.splitkv.v1.DiscardedWriteR\x0fdiscardedWrites\"}\n" +
+	"\x10discarded_writes\x18\x06 \x03(\v2\x1a.splitkv.v1.DiscardedWriteR\x0fdiscardedWrites\x12@\n" +
+	"\x10surviving_ranges\x18\xe6\x01 \x03(\v2\x14.splitkv.v1.KeyRangeR\x0fsurvivingRanges\"\xa8\x01\n" +
 	"\x0eDiscardedWrite\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
-	"\x05delta\x18\x04 \x01(\x12R\x05deltaB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12)\n" +
+	"\x10is_value_omitted\x18\xe6\x01 \x01(\bR\x0eisValueOmittedB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_recovery_proto_rawDescOnce sync.Once
@@ -569,31 +707,38 @@ func file_api_splitkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_splitkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_splitkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_splitkv_v1_recovery_proto_goTypes = []any{
 	(*RecoverShardsRequest)(nil),  // 0: splitkv.v1.RecoverShardsRequest
 	(*RecoverShardsResponse)(nil), // 1: splitkv.v1.RecoverShardsResponse
 	(*ShardRecovery)(nil),         // 2: splitkv.v1.ShardRecovery
-	(*SurvivingReplica)(nil),      // 3: splitkv.v1.SurvivingReplica
-	(*UncertainTransaction)(nil),  // 4: splitkv.v1.UncertainTransaction
-	(*DiscardedWrite)(nil),        // 5: splitkv.v1.DiscardedWrite
-	nil,                           // 6: splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntry
-	(*Shard)(nil),                 // 7: splitkv.v1.Shard
-	(Mutation_Kind)(0),            // 8: splitkv.v1.Mutation.Kind
+	(*KeyRange)(nil),              // 3: splitkv.v1.KeyRange
+	(*SurvivingReplica)(nil),      // 4: splitkv.v1.SurvivingReplica
+	(*UncertainTransaction)(nil),  // 5: splitkv.v1.UncertainTransaction
+	(*DiscardedWrite)(nil),        // 6: splitkv.v1.DiscardedWrite
+	nil,                           // 7: splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntry
+	(*ArchiveConfig)(nil),         // 8: splitkv.v1.ArchiveConfig
+	(*ReplicationPolicy)(nil),     // 9: splitkv.v1.ReplicationPolicy
+	(*Shard)(nil),                 // 10: splitkv.v1.Shard
+	(Mutation_Kind)(0),            // 11: splitkv.v1.Mutation.Kind
 }
 var file_api_splitkv_v1_recovery_proto_depIdxs = []int32{
-	6, // 0: splitkv.v1.RecoverShardsRequest.live_node_addresses:type_name -> splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntry
-	2, // 1: splitkv.v1.RecoverShardsResponse.shards:type_name -> splitkv.v1.ShardRecovery
-	4, // 2: splitkv.v1.RecoverShardsResponse.transactions:type_name -> splitkv.v1.UncertainTransaction
-	7, // 3: splitkv.v1.ShardRecovery.shard:type_name -> splitkv.v1.Shard
-	3, // 4: splitkv.v1.ShardRecovery.survivors:type_name -> splitkv.v1.SurvivingReplica
-	5, // 5: splitkv.v1.UncertainTransaction.discarded_writes:type_name -> splitkv.v1.DiscardedWrite
-	8, // 6: splitkv.v1.DiscardedWrite.kind:type_name -> splitkv.v1.Mutation.Kind
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: splitkv.v1.RecoverShardsRequest.live_node_addresses:type_name -> splitkv.v1.RecoverShardsRequest.LiveNodeAddressesEntry
+	2,  // 1: splitkv.v1.RecoverShardsResponse.shards:type_name -> splitkv.v1.ShardRecovery
+	5,  // 2: splitkv.v1.RecoverShardsResponse.transactions:type_name -> splitkv.v1.UncertainTransaction
+	8,  // 3: splitkv.v1.RecoverShardsResponse.archive:type_name -> splitkv.v1.ArchiveConfig
+	9,  // 4: splitkv.v1.RecoverShardsResponse.replication:type_name -> splitkv.v1.ReplicationPolicy
+	10, // 5: splitkv.v1.ShardRecovery.shard:type_name -> splitkv.v1.Shard
+	4,  // 6: splitkv.v1.ShardRecovery.survivors:type_name -> splitkv.v1.SurvivingReplica
+	3,  // 7: splitkv.v1.ShardRecovery.uncommitted_ranges:type_name -> splitkv.v1.KeyRange
+	6,  // 8: splitkv.v1.UncertainTransaction.discarded_writes:type_name -> splitkv.v1.DiscardedWrite
+	3,  // 9: splitkv.v1.UncertainTransaction.surviving_ranges:type_name -> splitkv.v1.KeyRange
+	11, // 10: splitkv.v1.DiscardedWrite.kind:type_name -> splitkv.v1.Mutation.Kind
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_recovery_proto_init() }
@@ -601,14 +746,16 @@ func file_api_splitkv_v1_recovery_proto_init() {
 	if File_api_splitkv_v1_recovery_proto != nil {
 		return
 	}
+	file_api_splitkv_v1_backup_proto_init()
 	file_api_splitkv_v1_kv_proto_init()
+	file_api_splitkv_v1_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_recovery_proto_rawDesc), len(file_api_splitkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

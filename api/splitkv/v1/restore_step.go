@@ -35,6 +35,9 @@ func (f *RestoreFence) NewFailure() *Failure {
 // Range returns the keys that the link covers.
 func (l *TxnLink) Range() keys.Range { return keys.Range{Start: l.Start, End: l.End} }
 
+// Range returns the keys of r.
+func (r *KeyRange) Range() keys.Range { return keys.Range{Start: r.Start, End: r.End} }
+
 // ToLoad returns the unconditional load of the step's records.
 func (s *RestoreStep) ToLoad() *LoadRequest { return &LoadRequest{Records: s.Records} }
 

@@ -17,10 +17,10 @@ import (
 
 // This file is the directory's part in package shardrecovery.
 
-// A lost leader may have assigned numbers that no surviving node has seen, so a rebuilt directory skips this many.
+// A lost leader may have assigned numbers that no surviving node has seen, so a rebuilt directory skips
+// this many. It does so again for each earlier recovery that the nodes' feeds have missed.
 const (
 	nodeIDGap   = 100
-	shardIDGap  = 10_000
 	revisionGap = 1_000_000
 )
 
@@ -113,8 +113,8 @@ func (l *leader) retireNodes(request *directorypb.RetireNodes) *directorypb.Answ
 func GetHistoryRange() keys.Range { return keys.Range{Start: recordID{kind: eventRecord}.encodeKey()} }
 
 // RebuildRecords returns the records outside GetHistoryRange for the new system shard system. views are those
-// of all live nodes, one of which has its whole feed. lastShardID is the highest that any of the nodes knows.
-func RebuildRecords(views []*directorypb.LocalView, system *pb.Shard, lastShardID ids.ShardID) []*pb.Record {
+// of all live nodes, one of which has its whole feed. Shard and split IDs start above the generation of system.
+func RebuildRecords(views []*directorypb.LocalView, system *pb.Shard) []*pb.Record {
 	entries, routes := map[recordID]*directorypb.Entry{}, routing.NewTable()
 	var revision, lastNodeID uint64
 	for _, view := range views {
@@ -133,7 +133,9 @@ func RebuildRecords(views []*directorypb.LocalView, system *pb.Shard, lastShardI
 		return id.kind == routeRecord && routes.Get(ids.ShardID(id.number)) == nil
 	})
 
-	revision += revisionGap
+	knownGeneration := entries[recordID{routeRecord, system.Id}].GetRoute().GetShard().GetGeneration()
+	gapCount := system.Generation/ids.RecoveryEpochStride - knownGeneration/ids.RecoveryEpochStride
+	revision += gapCount * revisionGap
 	publish := func(entry *directorypb.Entry) {
 		revision++
 		entry.Revision, entries[getRecordID(entry)] = revision, entry
@@ -145,15 +147,13 @@ func RebuildRecords(views []*directorypb.LocalView, system *pb.Shard, lastShardI
 		}
 	}
 	// The registry has a record for every assigned ID.
-	for id := uint64(1); id <= lastNodeID+nodeIDGap; id++ {
+	for id := uint64(1); id <= lastNodeID+gapCount*nodeIDGap; id++ {
 		if entries[recordID{nodeRecord, id}] == nil {
 			publish(&directorypb.Entry{Node: &pb.Node{Id: id, State: pb.Node_STATE_REMOVED}, IsRetired: true})
 		}
 	}
 
-	// Each split takes more shard IDs than split IDs.
-	lastID := uint64(lastShardID) + shardIDGap
-	head := &directorypb.Head{Format: format, Revision: revision, LastShardId: lastID, LastSplitId: lastID}
+	head := &directorypb.Head{Format: format, Revision: revision, LastShardId: system.Generation, LastSplitId: system.Generation}
 	records := []*pb.Record{{Key: recordID{kind: headRecord}.encodeKey(), Value: encode(head)}}
 	for _, entry := range slices.SortedFunc(maps.Values(entries), func(a, b *directorypb.Entry) int { return cmp.Compare(a.Revision, b.Revision) }) {
 		records = append(records, &pb.Record{Key: getRecordID(entry).encodeKey(), Value: encode(entry)})

@@ -59,6 +59,8 @@ type Network interface {
 	CallNodes(calls []*Call)
 	// Sleep returns an error if the recovery is canceled.
 	Sleep(time.Duration) error
+	// Now reads the coordinator's clock, which need not be correct.
+	Now() ids.Timestamp
 }
 
 // Options holds the dependencies of RecoverShards.
@@ -71,7 +73,8 @@ type Options struct {
 
 type coordinator struct {
 	Options
-	request *pb.RecoverShardsRequest
+	request     *pb.RecoverShardsRequest
+	arrivalTime ids.Timestamp
 	// silentIDs have failed one call, and get no other.
 	silentIDs []ids.NodeID
 	view      *clusterView
@@ -85,7 +88,7 @@ func RecoverShards(options Options, request *pb.RecoverShardsRequest) (*pb.Recov
 	case !request.DryRun && !request.AcceptDataLoss:
 		return nil, status.Error(codes.InvalidArgument, "a recovery can lose acknowledged writes; set accept_data_loss or dry_run")
 	}
-	c := &coordinator{Options: options, request: request}
+	c := &coordinator{Options: options, request: request, arrivalTime: options.Network.Now()}
 	p, err := c.preparePlan()
 	if err != nil {
 		return nil, err
@@ -129,7 +132,7 @@ func (c *coordinator) preparePlan() (*plan, error) {
 			obstacle, timeout = p.checkSettled(previous), settleTimeout
 		}
 		if obstacle == nil {
-			return p, p.checkSurvivors(c.request.AllowEmpty)
+			return p, cmp.Or(p.checkSurvivors(c.request.AllowEmpty), p.checkClocks())
 		}
 		if waited += surveyInterval; waited > timeout || c.Network.Sleep(surveyInterval) != nil {
 			return nil, obstacle
@@ -153,7 +156,7 @@ func (c *coordinator) fenceShards(prepared *plan) (*plan, error) {
 		p.epoch, p.LostNodeIds = survey.Fence.Epoch, prepared.LostNodeIds
 		obstacle := p.checkSettled(survey)
 		if obstacle == nil {
-			return p, p.checkSurvivors(c.request.AllowEmpty)
+			return p, cmp.Or(p.checkSurvivors(c.request.AllowEmpty), p.checkClocks())
 		}
 		if waited += surveyInterval; waited > settleTimeout || c.Network.Sleep(surveyInterval) != nil {
 			return nil, obstacle
@@ -164,14 +167,22 @@ func (c *coordinator) fenceShards(prepared *plan) (*plan, error) {
 // surveyNodes replaces the view. It asks the coordinator's node, and then each node that the request or any answer names.
 func (c *coordinator) surveyNodes(request *recoverypb.SurveyRequest) error {
 	c.view = newClusterView(c.Self, c.request.LiveNodeAddresses)
+	if reading := c.request.CallerTimeMicros; reading != 0 { // No node has ID zero.
+		c.view.clocks[0] = newClockOffset(reading, c.arrivalTime.Add(-maxCallerDelay), c.arrivalTime)
+	}
 	for nodeIDs := []ids.NodeID{ids.NodeID(c.Self.Id)}; len(nodeIDs) > 0; {
 		request = request.CloneVT()
 		request.FeedRevision = c.view.feedRevision
 		calls := c.newCalls(nodeIDs, &recoverypb.StepRequest{Step: &recoverypb.StepRequest_Survey{Survey: request}})
+		start := c.Network.Now()
 		c.Network.CallNodes(calls)
+		end := c.Network.Now()
 		for _, call := range calls {
 			switch {
 			case call.Err == nil:
+				if reading := call.Response.Survey.WallTimeMicros; reading != 0 {
+					c.view.clocks[call.NodeID] = newClockOffset(reading, start, end)
+				}
 				c.view.addSurvey(call.Response.Survey)
 			case errors.Is(call.Err, ErrNotRunning) && request.Fence == nil && uint64(call.NodeID) != c.Self.Id:
 				c.silentIDs = append(c.silentIDs, call.NodeID)
@@ -213,7 +224,8 @@ func (c *Call) describeFailure() error {
 // logPlan keeps the report in case the operator never gets it: the locks that it rests on end with the recovery.
 func (c *coordinator) logPlan(p *plan) {
 	for _, lost := range p.Shards {
-		c.Logger.Warn("recovering a lost shard", "shard", lost.Shard.Id, "range", lost.Shard.Range(), "survivors", lost.Survivors)
+		c.Logger.Warn("recovering a lost shard", "shard", lost.Shard.Id, "range", lost.Shard.Range(), "survivors", lost.Survivors,
+			"uncommitted_ranges", lost.UncommittedRanges)
 	}
 	for _, transaction := range p.Transactions {
 		affectedKeys := slices.Clone(transaction.UnconfirmedKeys)
@@ -221,7 +233,7 @@ func (c *coordinator) logPlan(p *plan) {
 			affectedKeys = append(affectedKeys, write.Key)
 		}
 		c.Logger.Warn("a transaction may be applied only in part", "id", transaction.Id, "home", string(transaction.Home),
-			"committed", transaction.Committed, "keys", fmt.Sprintf("%q", affectedKeys))
+			"committed", transaction.Committed, "keys", fmt.Sprintf("%q", affectedKeys), "ranges", transaction.SurvivingRanges)
 	}
 }
 

@@ -1,25 +1,23 @@
 package shardrecovery
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
 )
-
-// clockSlack covers the difference between two nodes' estimates of the cluster time.
-const clockSlack = time.Second
 
 // plan is what a recovery would do, as of one view.
 type plan struct {
 	*pb.RecoverShardsResponse
 	view *clusterView
+	// sources holds the first survivor of each of Shards, or nil.
+	sources []*recoverypb.ReplicaState
 	// changing is a replica of a selected range whose state the view lacks, or nil.
 	changing *recoverypb.ReplicaState
 	// epoch is zero until the plan is fenced.
@@ -28,7 +26,10 @@ type plan struct {
 
 // newPlan recovers the lost ranges that share keys with selection.
 func newPlan(view *clusterView, selection []*pb.Shard) *plan {
-	p := &plan{view: view, RecoverShardsResponse: &pb.RecoverShardsResponse{AutomationFrozen: view.settings.GetSettings().GetAutomationFrozen()}}
+	settings := view.settings.GetSettings()
+	p := &plan{view: view, RecoverShardsResponse: &pb.RecoverShardsResponse{
+		AutomationFrozen: settings.GetAutomationFrozen(), Archive: settings.GetArchive(), Replication: settings.GetReplication(),
+	}}
 	for _, owner := range view.listOwners() {
 		switch {
 		case !view.isLost(owner):
@@ -42,7 +43,8 @@ func newPlan(view *clusterView, selection []*pb.Shard) *plan {
 		for _, id := range view.listUnsurveyedNodes() {
 			p.LostNodeIds = append(p.LostNodeIds, uint64(id))
 		}
-		p.Transactions = p.listUncertainTransactions()
+		p.reportUncommittedWrites()
+		p.reportTransactions()
 	}
 	return p
 }
@@ -61,7 +63,19 @@ func (p *plan) addShard(owner *pb.Shard) {
 			p.changing = holder
 		}
 	}
-	p.Shards = append(p.Shards, lost)
+	p.Shards, p.sources = append(p.Shards, lost), append(p.sources, p.view.findMostAdvanced(owner))
+}
+
+func (p *plan) reportUncommittedWrites() {
+	for index, lost := range p.Shards {
+		var spans []keys.Range
+		for _, written := range p.sources[index].GetUncommittedRanges() {
+			if written.Range().Overlaps(lost.Shard.Range()) {
+				spans = append(spans, written.Range().Intersect(lost.Shard.Range()))
+			}
+		}
+		lost.UncommittedRanges = coverRanges(spans, maxRangeBytes/len(p.Shards))
+	}
 }
 
 func (p *plan) listLostShards() (shards []*pb.Shard) {
@@ -71,37 +85,9 @@ func (p *plan) listLostShards() (shards []*pb.Shard) {
 	return shards
 }
 
-// listAbsentMembers returns the nodes without a survey that a selected shard lists, in any descriptor that a replica holds.
-func (p *plan) listAbsentMembers() (nodeIDs []uint64) {
-	for _, lost := range p.Shards {
-		members := slices.Clone(lost.Shard.Replicas)
-		for _, holder := range p.view.listHolders(lost.Shard) {
-			members = append(members, holder.Shard.Replicas...)
-		}
-		for _, member := range members {
-			if p.view.surveys[member.NodeID()] == nil {
-				nodeIDs = append(nodeIDs, member.NodeId)
-			}
-		}
-	}
-	slices.Sort(nodeIDs)
-	return slices.Compact(nodeIDs)
-}
-
-// newSurveyRequest leaves out the transactions that began after the last message of any
-// absent member. None of them can have committed, and clients that retry keep adding more.
+// newSurveyRequest asks for every transaction. No live node knows when the lost ones last committed one.
 func (p *plan) newSurveyRequest() *recoverypb.SurveyRequest {
-	var limit ids.Timestamp
-	for _, id := range p.listAbsentMembers() {
-		var memberLimit ids.Timestamp
-		for _, survey := range p.view.surveys {
-			if millis, isKnown := survey.SilenceMillis[id]; isKnown {
-				memberLimit = max(memberLimit, ids.Timestamp(survey.ClusterTimeMicros).Add(clockSlack-time.Duration(millis)*time.Millisecond))
-			}
-		}
-		limit = max(limit, cmp.Or(memberLimit, math.MaxInt64))
-	}
-	return &recoverypb.SurveyRequest{LostShards: p.listLostShards(), MaxStartTimeMicros: int64(cmp.Or(limit, math.MaxInt64))}
+	return &recoverypb.SurveyRequest{LostShards: p.listLostShards(), MaxStartTimeMicros: math.MaxInt64}
 }
 
 // checkLostNodes requires the operator to name each silent node. No silence tells a lost node from one that reboots or is paused.

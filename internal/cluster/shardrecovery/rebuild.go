@@ -13,11 +13,12 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 	"github.com/finchline/splitkv/internal/cluster/shardrecovery/recoverypb"
+	"github.com/finchline/splitkv/internal/shard/rebuild"
 )
 
 const (
-	// Lost nodes and clients may know higher numbers than any survivor. So a new shard's generation, term and replica IDs start
-	// at its epoch times counterStride, and its log at the epoch times indexStride. No stale route or watch cursor then matches.
+	// Lost nodes and clients may know higher numbers than any survivor. So a new shard's generation, term and replica IDs, and a new
+	// system shard's IDs, start at its epoch times counterStride, and its log at the epoch times indexStride. No stale route or watch cursor then matches.
 	counterStride = ids.RecoveryEpochStride
 	indexStride   = 10_000_000_000_000
 
@@ -30,7 +31,7 @@ const (
 
 // findNextEpoch leaves at least half of counterStride above every known counter.
 func (v *clusterView) findNextEpoch() uint64 {
-	var highest uint64
+	highest := uint64(v.lastShardID)
 	for _, owner := range v.listOwners() {
 		highest = max(highest, owner.Generation, owner.NextReplicaId)
 	}
@@ -49,7 +50,7 @@ func (c *coordinator) rebuildShards(p *plan) error {
 		for _, id := range p.view.listLiveNodes() {
 			views = append(views, p.view.surveys[id].Directory)
 		}
-		system.Records = directory.RebuildRecords(views, system.Shard, p.view.lastShardID)
+		system.Records = directory.RebuildRecords(views, system.Shard)
 		if err := c.runRebuilds(p.epoch, []*recoverypb.Rebuild{system}); err != nil {
 			return err
 		}
@@ -96,14 +97,18 @@ func (p *plan) newRebuild(lost *pb.ShardRecovery, newID ids.ShardID) *recoverypb
 	order := &recoverypb.Rebuild{Shard: lost.Shard.CloneVT(), Term: counter, Index: p.epoch * indexStride}
 	lost.NewShardId, order.Shard.Id, order.Shard.Generation = uint64(newID), uint64(newID), counter
 	order.Shard.Replicas, order.Shard.NextReplicaId = []*pb.Replica{member}, counter+1
+	sources := p.view.replicas
 	if len(lost.Survivors) > 0 {
 		member.NodeId, order.SourceShardId = lost.Survivors[0].NodeId, lost.Survivors[0].ShardId
-		return order
+		sources = []*recoverypb.ReplicaState{p.view.findMostAdvanced(lost.Shard)}
+	} else {
+		nodeIDs := p.view.listNodesWithAgreeingClocks()
+		member.NodeId = uint64(nodeIDs[int(newID)%len(nodeIDs)])
 	}
-	nodeIDs := p.view.listLiveNodes()
-	member.NodeId = uint64(nodeIDs[int(newID)%len(nodeIDs)])
-	for _, replica := range p.view.replicas {
-		order.LastVersion = max(order.LastVersion, replica.LastVersion)
+	// Each recovery that a source has missed may have raised the lost shard's versions.
+	for _, source := range sources {
+		missedCount := p.epoch - 1 - min(source.Shard.Generation/counterStride, p.epoch-1)
+		order.LastVersion = max(order.LastVersion, source.LastVersion+missedCount*rebuild.MaxVersionOffset)
 	}
 	return order
 }

@@ -29,6 +29,8 @@ type clusterView struct {
 	routes      *routing.Table
 	lastShardID ids.ShardID
 	fence       *statepb.RecoveryFence
+	// clocks lacks the nodes of v0.5.0.
+	clocks map[ids.NodeID]clockOffset
 
 	feedRevision     uint64
 	registry         map[ids.NodeID]*directorypb.Entry
@@ -39,7 +41,7 @@ type clusterView struct {
 func newClusterView(self *pb.Node, liveAddresses map[uint64]string) *clusterView {
 	v := &clusterView{
 		surveys: map[ids.NodeID]*recoverypb.Survey{}, byShard: map[ids.ShardID][]*recoverypb.ReplicaState{}, routes: routing.NewTable(),
-		registry: map[ids.NodeID]*directorypb.Entry{}, learnedAddresses: map[ids.NodeID]string{},
+		registry: map[ids.NodeID]*directorypb.Entry{}, learnedAddresses: map[ids.NodeID]string{}, clocks: map[ids.NodeID]clockOffset{},
 	}
 	for id, address := range liveAddresses {
 		v.learnedAddresses[ids.NodeID(id)] = address
@@ -208,8 +210,12 @@ func (v *clusterView) isFenced(replica *recoverypb.ReplicaState) bool {
 }
 
 // listHolders returns the replicas that have owner's rows as of some time, the most advanced first.
-func (v *clusterView) listHolders(owner *pb.Shard) (holders []*recoverypb.ReplicaState) {
-	for _, replica := range v.replicas {
+func (v *clusterView) listHolders(owner *pb.Shard) []*recoverypb.ReplicaState {
+	return v.selectHolders(owner, v.replicas)
+}
+
+func (v *clusterView) selectHolders(owner *pb.Shard, candidates []*recoverypb.ReplicaState) (holders []*recoverypb.ReplicaState) {
+	for _, replica := range candidates {
 		if SharesKeys(replica.Shard, owner) && replica.Shard.Range().Covers(owner.Range()) && v.mayHoldRows(replica, owner) {
 			holders = append(holders, replica)
 		}

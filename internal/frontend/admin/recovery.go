@@ -66,6 +66,8 @@ func (n *recoveryNetwork) Sleep(duration time.Duration) error {
 	return n.ctx.Err()
 }
 
+func (*recoveryNetwork) Now() ids.Timestamp { return ids.NewTimestamp(time.Now()) }
+
 func (n *recoveryNetwork) CallNodes(calls []*shardrecovery.Call) {
 	var group errgroup.Group
 	group.SetLimit(maxParallelSteps)

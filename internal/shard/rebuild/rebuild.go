@@ -24,7 +24,8 @@ import (
 
 const (
 	flushPollInterval = 5 * time.Millisecond
-	// The new shard skips from minVersionOffset to twice as many versions, as a restore does, so that a lost one never matches.
+	// MaxVersionOffset bounds the versions that a new shard skips, as a restore does, so that a lost one never matches.
+	MaxVersionOffset = 2 * minVersionOffset
 	minVersionOffset = 1 << 44
 )
 
@@ -50,8 +51,9 @@ type Options struct {
 	Shard     *pb.Shard
 	// Entry, after which the new log starts, must be above all entries of Source.
 	Entry ids.EntryID
-	// Source is nil for an empty shard. LastVersion then stands for its last version.
-	Source      *Source
+	// Source is nil for an empty shard.
+	Source *Source
+	// The new versions are above LastVersion, and above those of Source.
 	LastVersion ids.Version
 	// Records are added to the rows of Source.
 	Records     []*pb.Record
@@ -101,7 +103,7 @@ func (j *job) newTask(step func() error) func() {
 func (j *job) getReplayDirectory() string { return j.Directory + "-replay" }
 
 func (j *job) createEmptyStore() (err error) {
-	j.replayer.LastVersion, j.replayer.Retries = j.LastVersion, &kv.RetryTable{}
+	j.replayer.Retries = &kv.RetryTable{}
 	if j.store, err = j.Engine.Create(j.Directory, storage.Mark{}, nil, nil); err != nil {
 		return err
 	}
@@ -169,7 +171,7 @@ func (j *job) writeState() error {
 	replayed := &j.replayer.State
 	state := &statemachine.State{Retries: replayed.Retries, Applied: statemachine.Applied{
 		Entry: j.Entry, Shard: j.Shard, LogTime: replayed.LogTime, LatestExpiry: replayed.LatestExpiry,
-		LastVersion: replayed.LastVersion + ids.Version(minVersionOffset+j.Runtime.Uint64()%minVersionOffset),
+		LastVersion: max(replayed.LastVersion, j.LastVersion) + ids.Version(minVersionOffset+j.Runtime.Uint64()%minVersionOffset),
 		Txns:        replayed.Txns.CopyRange(j.Shard.Range()), ReceiptStarts: replayed.ReceiptStarts,
 	}}
 	state.Retries.MarkResultsMissing(max(j.ClusterTime, state.LogTime))

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -21,11 +22,17 @@ type replayer struct {
 	lastIndex ids.Index
 	// store is nil if the rows and the retry results are not needed.
 	store *storage.Store
+	// visitWrite, if set, gets the records that each entry writes or deletes. It needs a nil store.
+	visitWrite func(keys.Range)
 }
 
 // PredictState returns the state that applied would reach at lastIndex of its log. It may read the disk.
-func PredictState(applied statemachine.Applied, log *raftlog.Group, lastIndex ids.Index) (_ statemachine.Applied, err error) {
-	r := replayer{State: statemachine.State{Applied: applied}, log: log, lastIndex: lastIndex}
+// visitWrite, which may be nil, gets the keys of the records that those entries write or delete, and may retain them.
+func PredictState(applied statemachine.Applied, log *raftlog.Group, lastIndex ids.Index, visitWrite func(keys.Range)) (_ statemachine.Applied, err error) {
+	r := replayer{State: statemachine.State{Applied: applied}, log: log, lastIndex: lastIndex, visitWrite: visitWrite}
+	if r.isFinished() {
+		return applied, nil
+	}
 	r.Txns = applied.Txns.CopyRange(keys.Range{}) // Other tasks read the original.
 	for err == nil && !r.isFinished() {
 		err = r.applyBatch()
@@ -54,7 +61,9 @@ func (r *replayer) applyBatch() error {
 func (r *replayer) applyCommand(command *statemachine.Command, txns *txntable.Applied) error {
 	next, entry := r.Advance(command), &command.Entry
 	err := txns.ApplyEntry(entry.TxnChanges, command.ID.Index, func() error {
-		if r.store == nil {
+		if r.visitWrite != nil {
+			return entry.ApplyEffects(r.visitEffects)
+		} else if r.store == nil {
 			return nil
 		}
 		if err := entry.ApplyResults(r.Retries, next.LogTime); err != nil {
@@ -68,4 +77,19 @@ func (r *replayer) applyCommand(command *statemachine.Command, txns *txntable.Ap
 		r.Applied = next
 	}
 	return err
+}
+
+func (r *replayer) visitEffects(effects []byte) error {
+	records := keys.Range{}.RecordSpan()
+	return storage.RangeEffects(effects, func(storeKey, _ []byte) {
+		if records.Contains(storeKey) {
+			end := keys.Successor(keys.UserKey(storeKey))
+			r.visitWrite(keys.Range{Start: end[:len(end)-1], End: end})
+		}
+	}, func(deleted keys.Span) {
+		if deleted = deleted.Intersect(records); !deleted.IsEmpty() {
+			span := deleted.UserRange()
+			r.visitWrite(keys.Range{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
@@ -87,11 +89,12 @@ func recoverShards(ctx context.Context, admin *adminclient.Client, request *pb.R
 		return nil, err
 	}
 	dryRun := request.CloneVT()
-	dryRun.DryRun = true
+	dryRun.DryRun, dryRun.CallerTimeMicros = true, time.Now().UnixMicro()
 	planned, err := admin.RecoverShards(ctx, dryRun)
 	if err != nil || request.DryRun {
 		return planned, err
 	}
+	request.CallerTimeMicros = time.Now().UnixMicro()
 	report, err := admin.RecoverShards(ctx, request)
 	switch {
 	case err == nil:
@@ -105,7 +108,11 @@ func recoverShards(ctx context.Context, admin *adminclient.Client, request *pb.R
 func printRecovery(output io.Writer, report *pb.RecoverShardsResponse, isDone bool) {
 	if len(report.Shards) > 0 {
 		printRecoveredShards(output, report.Shards)
-		printUncertainTransactions(output, report.Transactions)
+		printUncommittedWrites(output, report.Shards)
+		printUncertainTransactions(output, report)
+		if report.Shards[0].Shard.ShardID() == ids.SystemShard {
+			printRecoveredSettings(output, report)
+		}
 		fmt.Fprintln(output)
 	}
 	switch {
@@ -148,18 +155,66 @@ func printRecoveredShards(output io.Writer, shards []*pb.ShardRecovery) {
 			survivor += fmt.Sprintf(" (damaged on nodes %v)", lost.DamagedNodeIds)
 		}
 		if lost.Shard.ShardID() == ids.SystemShard {
-			keyRange, loss = "system", "events, and the history of splits"
+			keyRange, loss = "system", "changes of settings, events, and the history of splits"
 		}
 		printRow(output, lost.Shard.Id, newID, keyRange, survivor, loss)
 	}
 }
 
-func printUncertainTransactions(output io.Writer, transactions []*pb.UncertainTransaction) {
-	if len(transactions) > 0 {
-		fmt.Fprintf(output, "\nTransactions that may be applied only in part: %d.\n", len(transactions))
+func printUncommittedWrites(output io.Writer, shards []*pb.ShardRecovery) {
+	for _, lost := range shards {
+		if len(lost.UncommittedRanges) > 0 {
+			fmt.Fprintf(output, "\nShard %d gets writes that may never have committed, and may have ended as a conflict or as rejected: %s.\n",
+				lost.Shard.Id, formatKeyRanges(lost.UncommittedRanges))
+		}
+	}
+}
+
+func printRecoveredSettings(output io.Writer, report *pb.RecoverShardsResponse) {
+	automation, replicas := "on", fmt.Sprint(pb.DefaultReplicaCount)
+	if report.AutomationFrozen {
+		automation = "frozen"
+	}
+	if report.Replication.GetAllHaveFive() {
+		replicas = fmt.Sprint(pb.MaxReplicaCount)
+	} else if prefixes := report.Replication.GetPrefixes(); len(prefixes) > 0 {
+		replicas += fmt.Sprintf(", and %d for %q", pb.MaxReplicaCount, prefixes)
+	}
+	fmt.Fprintf(output, "\nThe settings become the last that a live node has seen; repeat any later change. Archive: %s. Automation: %s. Replicas: %s.\n",
+		cmp.Or(report.Archive.GetLocation(), "none"), automation, replicas)
+}
+
+func formatKeyRanges(ranges []*pb.KeyRange) string {
+	const maxListedCount = 50
+	var texts []string
+	for _, listed := range ranges[:min(len(ranges), maxListedCount)] {
+		if bytes.Equal(listed.End, keys.Successor(listed.Start)) {
+			texts = append(texts, quoteKey(listed.Start))
+		} else {
+			texts = append(texts, listed.Range().String())
+		}
+	}
+	if len(ranges) > maxListedCount {
+		texts = append(texts, fmt.Sprintf("and %d more, which --output json lists", len(ranges)-maxListedCount))
+	}
+	return strings.Join(texts, ", ")
+}
+
+func printUncertainTransactions(output io.Writer, report *pb.RecoverShardsResponse) {
+	unfinished := report.Transactions
+	if last := len(unfinished) - 1; last >= 0 && unfinished[last].Id == "" {
+		fmt.Fprintf(output, "\nFinished transactions may have lost a part. Their other parts are within: %s.\n", formatKeyRanges(unfinished[last].SurvivingRanges))
+		unfinished = unfinished[:last]
+	}
+	if report.OmittedTransactionCount > 0 {
+		fmt.Fprintf(output, "\nThe report has no space for up to %d unfinished transactions, which began at or after %s.\n",
+			report.OmittedTransactionCount, formatMicros(report.OmittedSinceMicros))
+	}
+	if len(unfinished) > 0 {
+		fmt.Fprintf(output, "\nTransactions that may be applied only in part: %d.\n", len(unfinished))
 		printRow(output, "BEGAN", "HOME", "OUTCOME", "AFFECTED WRITES")
 	}
-	for _, transaction := range transactions {
+	for _, transaction := range unfinished {
 		var writes []string
 		for _, key := range transaction.UnconfirmedKeys {
 			writes = append(writes, quoteKey(key))

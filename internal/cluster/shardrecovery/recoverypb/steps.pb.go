@@ -260,7 +260,7 @@ type SurveyRequest struct {
 	FeedRevision uint64 `protobuf:"varint,2,opt,name=feed_revision,json=feedRevision,proto3" json:"feed_revision,omitempty"`
 	// Asks for ReplicaState.log_time_micros and txn_changes, as far as they concern these shards.
 	LostShards []*v1.Shard `protobuf:"bytes,3,rep,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
-	// Selects the attempts of transactions that began by this time.
+	// Only v0.5.0 reads it, and omits the attempts of transactions that began later.
 	MaxStartTimeMicros int64 `protobuf:"varint,4,opt,name=max_start_time_micros,json=maxStartTimeMicros,proto3" json:"max_start_time_micros,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -330,8 +330,11 @@ type Survey struct {
 	Fence     *statepb.RecoveryFence `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	Replicas  []*ReplicaState        `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The last descriptors of replicas that have ended, unless the node's routes are newer.
-	Tombstones        []*v1.Shard `protobuf:"bytes,4,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	ClusterTimeMicros int64       `protobuf:"varint,5,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	Tombstones []*v1.Shard `protobuf:"bytes,4,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// Only v0.5.0 reads it.
+	ClusterTimeMicros int64 `protobuf:"varint,5,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	// The node's own clock.
+	WallTimeMicros int64 `protobuf:"varint,230,opt,name=wall_time_micros,json=wallTimeMicros,proto3" json:"wall_time_micros,omitempty"`
 	// For each node whose messages this one expects: the time since its last one, or since this one started.
 	SilenceMillis map[uint64]int64 `protobuf:"bytes,6,rep,name=silence_millis,json=silenceMillis,proto3" json:"silence_millis,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	IsRebuilding  bool             `protobuf:"varint,7,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
@@ -404,6 +407,13 @@ func (x *Survey) GetClusterTimeMicros() int64 {
 	return 0
 }
 
+func (x *Survey) GetWallTimeMicros() int64 {
+	if x != nil {
+		return x.WallTimeMicros
+	}
+	return 0
+}
+
 func (x *Survey) GetSilenceMillis() map[uint64]int64 {
 	if x != nil {
 		return x.SilenceMillis
@@ -432,9 +442,19 @@ type ReplicaState struct {
 	LastVersion uint64 `protobuf:"varint,8,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// The highest ID among the children of its last split, even an aborted one.
 	LastChildId uint64 `protobuf:"varint,9,opt,name=last_child_id,json=lastChildId,proto3" json:"last_child_id,omitempty"`
-	// These two are as of last_index.
-	LogTimeMicros int64                `protobuf:"varint,10,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
-	TxnChanges    []*statepb.TxnChange `protobuf:"bytes,11,rep,name=txn_changes,json=txnChanges,proto3" json:"txn_changes,omitempty"`
+	// These two are as of the commit index.
+	LogTimeMicros    int64  `protobuf:"varint,10,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
+	CommittedVersion uint64 `protobuf:"varint,230,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
+	// The intents and commits, as of last_index in a lost shard.
+	TxnChanges []*statepb.TxnChange `protobuf:"bytes,11,rep,name=txn_changes,json=txnChanges,proto3" json:"txn_changes,omitempty"`
+	// The commits among txn_changes that lie beyond the commit index.
+	UncommittedDecisions []*v1.TxnAttempt `protobuf:"bytes,231,rep,name=uncommitted_decisions,json=uncommittedDecisions,proto3" json:"uncommitted_decisions,omitempty"`
+	// Set if txn_changes is incomplete.
+	TxnLimits          *TxnLimits     `protobuf:"bytes,232,opt,name=txn_limits,json=txnLimits,proto3" json:"txn_limits,omitempty"`
+	OmittedChangeCount uint64         `protobuf:"varint,233,opt,name=omitted_change_count,json=omittedChangeCount,proto3" json:"omitted_change_count,omitempty"`
+	UncommittedRanges  []*v1.KeyRange `protobuf:"bytes,234,rep,name=uncommitted_ranges,json=uncommittedRanges,proto3" json:"uncommitted_ranges,omitempty"`
+	// Those that lead into a lost shard.
+	Links         []*v1.TxnLink `protobuf:"bytes,235,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,11 +559,106 @@ func (x *ReplicaState) GetLogTimeMicros() int64 {
 	return 0
 }
 
+func (x *ReplicaState) GetCommittedVersion() uint64 {
+	if x != nil {
+		return x.CommittedVersion
+	}
+	return 0
+}
+
 func (x *ReplicaState) GetTxnChanges() []*statepb.TxnChange {
 	if x != nil {
 		return x.TxnChanges
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetUncommittedDecisions() []*v1.TxnAttempt {
+	if x != nil {
+		return x.UncommittedDecisions
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetTxnLimits() *TxnLimits {
+	if x != nil {
+		return x.TxnLimits
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetOmittedChangeCount() uint64 {
+	if x != nil {
+		return x.OmittedChangeCount
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetUncommittedRanges() []*v1.KeyRange {
+	if x != nil {
+		return x.UncommittedRanges
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetLinks() []*v1.TxnLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// TxnLimits holds the start times from which attempts lack their values, and are omitted.
+type TxnLimits struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ValuesBeforeMicros  int64                  `protobuf:"varint,1,opt,name=values_before_micros,json=valuesBeforeMicros,proto3" json:"values_before_micros,omitempty"`
+	ChangesBeforeMicros int64                  `protobuf:"varint,2,opt,name=changes_before_micros,json=changesBeforeMicros,proto3" json:"changes_before_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *TxnLimits) Reset() {
+	*x = TxnLimits{}
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnLimits) ProtoMessage() {}
+
+func (x *TxnLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnLimits.ProtoReflect.Descriptor instead.
+func (*TxnLimits) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TxnLimits) GetValuesBeforeMicros() int64 {
+	if x != nil {
+		return x.ValuesBeforeMicros
+	}
+	return 0
+}
+
+func (x *TxnLimits) GetChangesBeforeMicros() int64 {
+	if x != nil {
+		return x.ChangesBeforeMicros
+	}
+	return 0
 }
 
 type RebuildRequest struct {
@@ -557,7 +672,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[5]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +684,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[5]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +697,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RebuildRequest) GetEpoch() uint64 {
@@ -608,7 +723,7 @@ type Rebuild struct {
 	// The new log starts after this entry.
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// For an empty shard: stands for the source's last version.
+	// The new shard's versions start above this one, and above the source's.
 	LastVersion uint64 `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// For the system shard: all records but its history.
 	Records       []*v1.Record `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
@@ -618,7 +733,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[6]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +745,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[6]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +758,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rebuild) GetShard() *v1.Shard {
@@ -699,7 +814,7 @@ type PendingRebuild struct {
 
 func (x *PendingRebuild) Reset() {
 	*x = PendingRebuild{}
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[7]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +826,7 @@ func (x *PendingRebuild) String() string {
 func (*PendingRebuild) ProtoMessage() {}
 
 func (x *PendingRebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[7]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +839,7 @@ func (x *PendingRebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRebuild.ProtoReflect.Descriptor instead.
 func (*PendingRebuild) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingRebuild) GetShardId() uint64 {
@@ -750,7 +865,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[8]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +877,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[8]
+	mi := &file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +890,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Announcement) GetRoutes() []*v1.Route {
@@ -789,7 +904,7 @@ var File_internal_cluster_shardrecovery_recoverypb_steps_proto protoreflect.File
 
 const file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDesc = "" +
 	"\n" +
-	"5internal/cluster/shardrecovery/recoverypb/steps.proto\x12\x13splitkv.recovery.v1\x1a\x17api/splitkv/v1/kv.proto\x1a6internal/cluster/directory/directorypb/directory.proto\x1a%internal/protocol/statepb/state.proto\"\xa5\x02\n" +
+	"5internal/cluster/shardrecovery/recoverypb/steps.proto\x12\x13splitkv.recovery.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1dapi/splitkv/v1/recovery.proto\x1a6internal/cluster/directory/directorypb/directory.proto\x1a%internal/protocol/statepb/state.proto\"\xa5\x02\n" +
 	"\vStepRequest\x12<\n" +
 	"\x06survey\x18\x01 \x01(\v2\".splitkv.recovery.v1.SurveyRequestH\x00R\x06survey\x12F\n" +
 	"\fretire_nodes\x18\x02 \x01(\v2!.splitkv.directory.v1.RetireNodesH\x00R\vretireNodes\x12?\n" +
@@ -805,7 +920,7 @@ const file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDesc = "" +
 	"\rfeed_revision\x18\x02 \x01(\x04R\ffeedRevision\x122\n" +
 	"\vlost_shards\x18\x03 \x03(\v2\x11.splitkv.v1.ShardR\n" +
 	"lostShards\x121\n" +
-	"\x15max_start_time_micros\x18\x04 \x01(\x03R\x12maxStartTimeMicros\"\xde\x03\n" +
+	"\x15max_start_time_micros\x18\x04 \x01(\x03R\x12maxStartTimeMicros\"\x89\x04\n" +
 	"\x06Survey\x12=\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1f.splitkv.directory.v1.LocalViewR\tdirectory\x125\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1f.splitkv.state.v1.RecoveryFenceR\x05fence\x12=\n" +
@@ -813,12 +928,13 @@ const file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x03(\v2\x11.splitkv.v1.ShardR\n" +
 	"tombstones\x12.\n" +
-	"\x13cluster_time_micros\x18\x05 \x01(\x03R\x11clusterTimeMicros\x12U\n" +
+	"\x13cluster_time_micros\x18\x05 \x01(\x03R\x11clusterTimeMicros\x12)\n" +
+	"\x10wall_time_micros\x18\xe6\x01 \x01(\x03R\x0ewallTimeMicros\x12U\n" +
 	"\x0esilence_millis\x18\x06 \x03(\v2..splitkv.recovery.v1.Survey.SilenceMillisEntryR\rsilenceMillis\x12#\n" +
 	"\ris_rebuilding\x18\a \x01(\bR\fisRebuilding\x1a@\n" +
 	"\x12SilenceMillisEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf5\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd6\x06\n" +
 	"\fReplicaState\x12@\n" +
 	"\x06status\x18\x01 \x01(\x0e2(.splitkv.recovery.v1.ReplicaState.StatusR\x06status\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
@@ -832,13 +948,23 @@ const file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDesc = "" +
 	"\flast_version\x18\b \x01(\x04R\vlastVersion\x12\"\n" +
 	"\rlast_child_id\x18\t \x01(\x04R\vlastChildId\x12&\n" +
 	"\x0flog_time_micros\x18\n" +
-	" \x01(\x03R\rlogTimeMicros\x12<\n" +
+	" \x01(\x03R\rlogTimeMicros\x12,\n" +
+	"\x11committed_version\x18\xe6\x01 \x01(\x04R\x10committedVersion\x12<\n" +
 	"\vtxn_changes\x18\v \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\n" +
-	"txnChanges\"E\n" +
+	"txnChanges\x12L\n" +
+	"\x15uncommitted_decisions\x18\xe7\x01 \x03(\v2\x16.splitkv.v1.TxnAttemptR\x14uncommittedDecisions\x12>\n" +
+	"\n" +
+	"txn_limits\x18\xe8\x01 \x01(\v2\x1e.splitkv.recovery.v1.TxnLimitsR\ttxnLimits\x121\n" +
+	"\x14omitted_change_count\x18\xe9\x01 \x01(\x04R\x12omittedChangeCount\x12D\n" +
+	"\x12uncommitted_ranges\x18\xea\x01 \x03(\v2\x14.splitkv.v1.KeyRangeR\x11uncommittedRanges\x12*\n" +
+	"\x05links\x18\xeb\x01 \x03(\v2\x13.splitkv.v1.TxnLinkR\x05links\"E\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_CHANGING\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_RUNNING\x10\x01\x12\x12\n" +
-	"\x0eSTATUS_DAMAGED\x10\x02\"`\n" +
+	"\x0eSTATUS_DAMAGED\x10\x02\"q\n" +
+	"\tTxnLimits\x120\n" +
+	"\x14values_before_micros\x18\x01 \x01(\x03R\x12valuesBeforeMicros\x122\n" +
+	"\x15changes_before_micros\x18\x02 \x01(\x03R\x13changesBeforeMicros\"`\n" +
 	"\x0eRebuildRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x128\n" +
 	"\brebuilds\x18\x02 \x03(\v2\x1c.splitkv.recovery.v1.RebuildR\brebuilds\"\xd5\x01\n" +
@@ -870,7 +996,7 @@ func file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDescGZIP() []
 }
 
 var file_internal_cluster_shardrecovery_recoverypb_steps_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_shardrecovery_recoverypb_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_shardrecovery_recoverypb_steps_proto_goTypes = []any{
 	(ReplicaState_Status)(0),        // 0: splitkv.recovery.v1.ReplicaState.Status
 	(*StepRequest)(nil),             // 1: splitkv.recovery.v1.StepRequest
@@ -878,47 +1004,55 @@ var file_internal_cluster_shardrecovery_recoverypb_steps_proto_goTypes = []any{
 	(*SurveyRequest)(nil),           // 3: splitkv.recovery.v1.SurveyRequest
 	(*Survey)(nil),                  // 4: splitkv.recovery.v1.Survey
 	(*ReplicaState)(nil),            // 5: splitkv.recovery.v1.ReplicaState
-	(*RebuildRequest)(nil),          // 6: splitkv.recovery.v1.RebuildRequest
-	(*Rebuild)(nil),                 // 7: splitkv.recovery.v1.Rebuild
-	(*PendingRebuild)(nil),          // 8: splitkv.recovery.v1.PendingRebuild
-	(*Announcement)(nil),            // 9: splitkv.recovery.v1.Announcement
-	nil,                             // 10: splitkv.recovery.v1.Survey.SilenceMillisEntry
-	(*directorypb.RetireNodes)(nil), // 11: splitkv.directory.v1.RetireNodes
-	(*statepb.RecoveryFence)(nil),   // 12: splitkv.state.v1.RecoveryFence
-	(*v1.Shard)(nil),                // 13: splitkv.v1.Shard
-	(*directorypb.LocalView)(nil),   // 14: splitkv.directory.v1.LocalView
-	(*statepb.TxnChange)(nil),       // 15: splitkv.state.v1.TxnChange
-	(*v1.Record)(nil),               // 16: splitkv.v1.Record
-	(*v1.Route)(nil),                // 17: splitkv.v1.Route
+	(*TxnLimits)(nil),               // 6: splitkv.recovery.v1.TxnLimits
+	(*RebuildRequest)(nil),          // 7: splitkv.recovery.v1.RebuildRequest
+	(*Rebuild)(nil),                 // 8: splitkv.recovery.v1.Rebuild
+	(*PendingRebuild)(nil),          // 9: splitkv.recovery.v1.PendingRebuild
+	(*Announcement)(nil),            // 10: splitkv.recovery.v1.Announcement
+	nil,                             // 11: splitkv.recovery.v1.Survey.SilenceMillisEntry
+	(*directorypb.RetireNodes)(nil), // 12: splitkv.directory.v1.RetireNodes
+	(*statepb.RecoveryFence)(nil),   // 13: splitkv.state.v1.RecoveryFence
+	(*v1.Shard)(nil),                // 14: splitkv.v1.Shard
+	(*directorypb.LocalView)(nil),   // 15: splitkv.directory.v1.LocalView
+	(*statepb.TxnChange)(nil),       // 16: splitkv.state.v1.TxnChange
+	(*v1.TxnAttempt)(nil),           // 17: splitkv.v1.TxnAttempt
+	(*v1.KeyRange)(nil),             // 18: splitkv.v1.KeyRange
+	(*v1.TxnLink)(nil),              // 19: splitkv.v1.TxnLink
+	(*v1.Record)(nil),               // 20: splitkv.v1.Record
+	(*v1.Route)(nil),                // 21: splitkv.v1.Route
 }
 var file_internal_cluster_shardrecovery_recoverypb_steps_proto_depIdxs = []int32{
 	3,  // 0: splitkv.recovery.v1.StepRequest.survey:type_name -> splitkv.recovery.v1.SurveyRequest
-	11, // 1: splitkv.recovery.v1.StepRequest.retire_nodes:type_name -> splitkv.directory.v1.RetireNodes
-	6,  // 2: splitkv.recovery.v1.StepRequest.rebuild:type_name -> splitkv.recovery.v1.RebuildRequest
-	9,  // 3: splitkv.recovery.v1.StepRequest.announcement:type_name -> splitkv.recovery.v1.Announcement
+	12, // 1: splitkv.recovery.v1.StepRequest.retire_nodes:type_name -> splitkv.directory.v1.RetireNodes
+	7,  // 2: splitkv.recovery.v1.StepRequest.rebuild:type_name -> splitkv.recovery.v1.RebuildRequest
+	10, // 3: splitkv.recovery.v1.StepRequest.announcement:type_name -> splitkv.recovery.v1.Announcement
 	4,  // 4: splitkv.recovery.v1.StepResponse.survey:type_name -> splitkv.recovery.v1.Survey
-	8,  // 5: splitkv.recovery.v1.StepResponse.pending_rebuilds:type_name -> splitkv.recovery.v1.PendingRebuild
-	12, // 6: splitkv.recovery.v1.SurveyRequest.fence:type_name -> splitkv.state.v1.RecoveryFence
-	13, // 7: splitkv.recovery.v1.SurveyRequest.lost_shards:type_name -> splitkv.v1.Shard
-	14, // 8: splitkv.recovery.v1.Survey.directory:type_name -> splitkv.directory.v1.LocalView
-	12, // 9: splitkv.recovery.v1.Survey.fence:type_name -> splitkv.state.v1.RecoveryFence
+	9,  // 5: splitkv.recovery.v1.StepResponse.pending_rebuilds:type_name -> splitkv.recovery.v1.PendingRebuild
+	13, // 6: splitkv.recovery.v1.SurveyRequest.fence:type_name -> splitkv.state.v1.RecoveryFence
+	14, // 7: splitkv.recovery.v1.SurveyRequest.lost_shards:type_name -> splitkv.v1.Shard
+	15, // 8: splitkv.recovery.v1.Survey.directory:type_name -> splitkv.directory.v1.LocalView
+	13, // 9: splitkv.recovery.v1.Survey.fence:type_name -> splitkv.state.v1.RecoveryFence
 	5,  // 10: splitkv.recovery.v1.Survey.replicas:type_name -> splitkv.recovery.v1.ReplicaState
-	13, // 11: splitkv.recovery.v1.Survey.tombstones:type_name -> splitkv.v1.Shard
-	10, // 12: splitkv.recovery.v1.Survey.silence_millis:type_name -> splitkv.recovery.v1.Survey.SilenceMillisEntry
+	14, // 11: splitkv.recovery.v1.Survey.tombstones:type_name -> splitkv.v1.Shard
+	11, // 12: splitkv.recovery.v1.Survey.silence_millis:type_name -> splitkv.recovery.v1.Survey.SilenceMillisEntry
 	0,  // 13: splitkv.recovery.v1.ReplicaState.status:type_name -> splitkv.recovery.v1.ReplicaState.Status
-	13, // 14: splitkv.recovery.v1.ReplicaState.shard:type_name -> splitkv.v1.Shard
-	15, // 15: splitkv.recovery.v1.ReplicaState.txn_changes:type_name -> splitkv.state.v1.TxnChange
-	7,  // 16: splitkv.recovery.v1.RebuildRequest.rebuilds:type_name -> splitkv.recovery.v1.Rebuild
-	13, // 17: splitkv.recovery.v1.Rebuild.shard:type_name -> splitkv.v1.Shard
-	16, // 18: splitkv.recovery.v1.Rebuild.records:type_name -> splitkv.v1.Record
-	17, // 19: splitkv.recovery.v1.Announcement.routes:type_name -> splitkv.v1.Route
-	1,  // 20: splitkv.recovery.v1.Recovery.RunStep:input_type -> splitkv.recovery.v1.StepRequest
-	2,  // 21: splitkv.recovery.v1.Recovery.RunStep:output_type -> splitkv.recovery.v1.StepResponse
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 14: splitkv.recovery.v1.ReplicaState.shard:type_name -> splitkv.v1.Shard
+	16, // 15: splitkv.recovery.v1.ReplicaState.txn_changes:type_name -> splitkv.state.v1.TxnChange
+	17, // 16: splitkv.recovery.v1.ReplicaState.uncommitted_decisions:type_name -> splitkv.v1.TxnAttempt
+	6,  // 17: splitkv.recovery.v1.ReplicaState.txn_limits:type_name -> splitkv.recovery.v1.TxnLimits
+	18, // 18: splitkv.recovery.v1.ReplicaState.uncommitted_ranges:type_name -> splitkv.v1.KeyRange
+	19, // 19: splitkv.recovery.v1.ReplicaState.links:type_name -> splitkv.v1.TxnLink
+	8,  // 20: splitkv.recovery.v1.RebuildRequest.rebuilds:type_name -> splitkv.recovery.v1.Rebuild
+	14, // 21: splitkv.recovery.v1.Rebuild.shard:type_name -> splitkv.v1.Shard
+	20, // 22: splitkv.recovery.v1.Rebuild.records:type_name -> splitkv.v1.Record
+	21, // 23: splitkv.recovery.v1.Announcement.routes:type_name -> splitkv.v1.Route
+	1,  // 24: splitkv.recovery.v1.Recovery.RunStep:input_type -> splitkv.recovery.v1.StepRequest
+	2,  // 25: splitkv.recovery.v1.Recovery.RunStep:output_type -> splitkv.recovery.v1.StepResponse
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_shardrecovery_recoverypb_steps_proto_init() }
@@ -938,7 +1072,7 @@ func file_internal_cluster_shardrecovery_recoverypb_steps_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDesc), len(file_internal_cluster_shardrecovery_recoverypb_steps_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
