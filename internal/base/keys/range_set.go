@@ -9,6 +9,18 @@ import (
 // RangeSet is a list of ascending ranges that do not overlap.
 type RangeSet []Range
 
+// NewRangeSet returns the union of ranges, which may be in any order. Unlike a loop over Add, it is not quadratic.
+func NewRangeSet(ranges []Range) (union RangeSet) {
+	for _, r := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return bytes.Compare(a.Start, b.Start) }) {
+		if last := len(union) - 1; last >= 0 && (union[last].Overlaps(r) || union[last].precedesDirectly(r)) {
+			union[last] = union[last].Extend(r)
+		} else if !r.IsEmpty() {
+			union = append(union, r)
+		}
+	}
+	return union
+}
+
 // IsEmpty reports whether r contains no key.
 func (r Range) IsEmpty() bool { return !r.Contains(r.Start) }
 

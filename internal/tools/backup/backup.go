@@ -70,15 +70,24 @@ func hasEqualContent(a, b client.Record) bool {
 }
 
 // repeatWhileOverloaded makes bulk work yield to a busy cluster rather than fail.
+// A lock that stays until another shard serves again is no overload.
 // request must be harmless to repeat after a part of it has applied.
 func repeatWhileOverloaded(ctx context.Context, request func() error) error {
 	return adminclient.Poll(ctx, func() (bool, error) {
 		err := request()
-		if isRejected(err, client.ReasonOverloaded) {
+		if isRejected(err, client.ReasonOverloaded) && getLockedPartition(err) == "" {
 			return false, nil
 		}
 		return true, err
 	})
+}
+
+// getLockedPartition returns the partition of the lock that err reports as unresolvable, or the empty string.
+func getLockedPartition(err error) string {
+	if rejected, isRejection := errors.AsType[*client.RejectedError](err); isRejection {
+		return rejected.LockedPartition
+	}
+	return ""
 }
 
 func loadRecords(ctx context.Context, store Store, records []client.Record) error {
@@ -111,7 +120,8 @@ func submitRequest(ctx context.Context, store Store, request *pb.Request) (*pb.R
 		case pb.Outcome_OUTCOME_UNKNOWN:
 			return nil, &client.UnknownError{Message: response.Failure.GetMessage()}
 		}
-		return nil, &client.RejectedError{Reason: response.Failure.GetReason(), Message: response.Failure.GetMessage()}
+		failure := response.Failure
+		return nil, &client.RejectedError{Reason: failure.GetReason(), Message: failure.GetMessage(), LockedPartition: string(failure.GetLockedPartition())}
 	}
 }
 

@@ -111,6 +111,18 @@ func (c *checkpointFile) saveImport(digest [sha256.Size]byte, generation, recove
 	return c.syncDirectory()
 }
 
+// clearImport is durable, because a checkpoint of an abandoned import would pass for that of a finished one.
+func (c *checkpointFile) clearImport() error {
+	if c.Generation == 0 {
+		return nil
+	}
+	_, err := c.file.Seek(0, io.SeekStart)
+	if err = errors.Join(err, c.file.Truncate(0), c.file.Sync()); err == nil {
+		c.Generation = 0
+	}
+	return err
+}
+
 func (c *checkpointFile) syncDirectory() error {
 	return diskio.SyncDirectory(vfs.Default, filepath.Dir(c.file.Name()))
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,8 @@ const (
 	// UnfinishedExportSuffix names the file that exists beside an export until it is complete.
 	UnfinishedExportSuffix  = ".unfinished"
 	unfinishedExportVersion = 1
+	// partialExportVersion is that of a marker with missing ranges, which an earlier release would ignore.
+	partialExportVersion = 2
 	// lineStart begins every exported line.
 	lineStart = `{"key`
 )
@@ -34,10 +37,12 @@ type unfinishedExport struct {
 	ClusterID     string `json:"cluster_id"`
 	Start         []byte `json:"start"`
 	End           []byte `json:"end"`
+	// MissingRanges has each gap before any line that follows it is written.
+	MissingRanges keys.RangeSet `json:"missing_ranges,omitempty"`
 }
 
 // ExportFile exports to a new file. With resume, it continues at the last
-// partition of an existing one, if that holds part of the same export.
+// partition of an existing one, if that holds part of the same export. store may be a PartialStore.
 func ExportFile(ctx context.Context, store LineStore, span keys.Range, path string, resume bool, progress *Progress) error {
 	markerPath := path + UnfinishedExportSuffix
 	// An unfinished file never exists without its marker, whose content is written under the file's lock.
@@ -55,7 +60,7 @@ func ExportFile(ctx context.Context, store LineStore, span keys.Range, path stri
 		return err
 	}
 	defer file.Close()
-	arguments := unfinishedExport{unfinishedExportVersion, store.ClusterID(), span.Start, span.End}
+	arguments := unfinishedExport{FormatVersion: unfinishedExportVersion, ClusterID: store.ClusterID(), Start: span.Start, End: span.End}
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -63,17 +68,35 @@ func ExportFile(ctx context.Context, store LineStore, span keys.Range, path stri
 	content := io.NewSectionReader(file, 0, info.Size())
 	keptBytes, lastKey, nextKey, err := findResumePoint(content)
 	if err == nil && content.Size() > 0 {
-		err = arguments.checkFile(ctx, store, path, content, lastKey)
+		arguments.MissingRanges, err = arguments.checkFile(ctx, store, path, content, lastKey)
+	}
+	partial, isPartial := store.(*PartialStore)
+	if isPartial { // These come from a comparison.
+		arguments.MissingRanges = keys.NewRangeSet(slices.Concat(arguments.MissingRanges, partial.MissingRanges))
+	}
+	arguments.MissingRanges = arguments.MissingRanges.Remove(keys.Range{Start: nextKey})
+	if err == nil && !isPartial && len(arguments.MissingRanges) > 0 {
+		err = fmt.Errorf("%w: it lacks keys %v; pass --partial to accept that, or export to a new file", ErrResumeMismatch, arguments.MissingRanges)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	span = span.Intersect(keys.Range{Start: nextKey})
-	if err := replaceUserFile(markerPath, func(output io.Writer) error { return json.NewEncoder(output).Encode(arguments) }); err != nil {
+	if err := createMarker(markerPath); err != nil {
 		return err
 	}
-	if err := file.Truncate(keptBytes); err != nil {
+	// The marker may omit a gap only once the lines after it are gone.
+	if err := errors.Join(file.Truncate(keptBytes), file.Sync()); err != nil {
 		return err
+	}
+	if err := arguments.saveMarker(markerPath); err != nil {
+		return err
+	}
+	if isPartial {
+		partial.MissingRanges, partial.saveMissingRanges = arguments.MissingRanges, func() error {
+			arguments.MissingRanges = partial.MissingRanges
+			return arguments.saveMarker(markerPath)
+		}
 	}
 	if err := Export(ctx, store, span, file, progress); err != nil {
 		return err
@@ -82,6 +105,13 @@ func ExportFile(ctx context.Context, store LineStore, span keys.Range, path stri
 		return err
 	}
 	return os.Remove(markerPath)
+}
+
+func (e unfinishedExport) saveMarker(path string) error {
+	if len(e.MissingRanges) > 0 {
+		e.FormatVersion = partialExportVersion
+	}
+	return replaceUserFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(e) })
 }
 
 func createMarker(path string) error {
@@ -137,32 +167,34 @@ func readTail(file io.ReaderAt, endOffset int64) (tail []byte, tailOffset int64,
 	return tail, tailOffset, err
 }
 
-// checkFile returns an error unless the export that e describes wrote content.
+// checkFile returns an error unless the export that e describes wrote content, and else the gaps that its marker has.
 // lastKey is that of its last whole line, or nil.
-func (e unfinishedExport) checkFile(ctx context.Context, store Store, path string, content io.Reader, lastKey []byte) error {
+func (e unfinishedExport) checkFile(ctx context.Context, store Store, path string, content io.Reader, lastKey []byte) (keys.RangeSet, error) {
 	span := keys.Range{Start: e.Start, End: e.End}
 	if lastKey != nil && !span.Contains(lastKey) {
-		return fmt.Errorf("%w: its last key %.100q is outside the range %v", ErrResumeMismatch, lastKey, span)
+		return nil, fmt.Errorf("%w: its last key %.100q is outside the range %v", ErrResumeMismatch, lastKey, span)
 	}
 	data, err := os.ReadFile(path + UnfinishedExportSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return compareExport(ctx, store, span, content)
+		return nil, compareExport(ctx, store, span, content)
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	var saved unfinishedExport
 	switch err := json.Unmarshal(data, &saved); {
-	case err != nil || saved.FormatVersion != unfinishedExportVersion:
-		return fmt.Errorf("%s%s is not of format version %d", path, UnfinishedExportSuffix, unfinishedExportVersion)
+	case len(data) == 0:
+		return nil, compareExport(ctx, store, span, content)
+	case err != nil || saved.FormatVersion < unfinishedExportVersion || saved.FormatVersion > partialExportVersion:
+		return nil, fmt.Errorf("%s%s is not of format version 1 to %d", path, UnfinishedExportSuffix, partialExportVersion)
 	case saved.ClusterID == "":
-		return compareExport(ctx, store, span, content)
+		return nil, compareExport(ctx, store, span, content)
 	case saved.ClusterID != e.ClusterID:
-		return fmt.Errorf("%w: it is an export of cluster %q, but this is cluster %q", ErrResumeMismatch, saved.ClusterID, e.ClusterID)
+		return nil, fmt.Errorf("%w: it is an export of cluster %q, but this is cluster %q", ErrResumeMismatch, saved.ClusterID, e.ClusterID)
 	case !bytes.Equal(saved.Start, e.Start) || !bytes.Equal(saved.End, e.End):
-		return fmt.Errorf("%w: it is an export of the range %v, not %v",
+		return nil, fmt.Errorf("%w: it is an export of the range %v, not %v",
 			ErrResumeMismatch, keys.Range{Start: saved.Start, End: saved.End}, span)
 	}
-	return nil
+	return saved.MissingRanges, nil
 }
 
 // compareExport accepts content, whose origin is not recorded, only if an export of span starts with it now.

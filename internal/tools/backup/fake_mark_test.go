@@ -3,9 +3,11 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // submitMarkedLoad passes only advances to the fault hooks. The caller holds mutex.
@@ -34,8 +36,12 @@ func (c *fakeCluster) submitMarkedLoad(load *pb.LoadRequest) (response *pb.Respo
 	return response
 }
 
+func getMarkRowKey(mark *pb.LoadMarkRequest) string {
+	return fmt.Sprintf("%x %x", keys.Partition(mark.Start), mark.Id)
+}
+
 func (c *fakeCluster) applyMarkedLoad(load *pb.LoadRequest) *pb.Response {
-	request, id := load.Mark, string(load.Mark.Id)
+	request, id := load.Mark, getMarkRowKey(load.Mark)
 	mark := cmp.Or(c.marks[id], &pb.LoadMark{})
 	start, end := c.findShard(string(request.Start))
 	switch {

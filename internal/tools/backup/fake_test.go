@@ -35,7 +35,7 @@ type fakeCluster struct {
 	injectFault func(part []client.Record) (isApplied bool, err error)
 	// clockOffset is the error of GetClusterTime.
 	clockOffset time.Duration
-	// marks is keyed by ID.
+	// marks is keyed by getMarkRowKey.
 	marks map[string]*pb.LoadMark
 	// fenceCount counts the probes of all shards, and stands in for the version in a response to a mark.
 	fenceCount             uint64

@@ -28,7 +28,7 @@ type ImportOptions struct {
 	SpoolDirectory string
 	// Overwrite replaces existing records that differ from the input's.
 	Overwrite bool
-	// Restart abandons an unfinished import of the same input, unless the checkpoint names one.
+	// Restart abandons an unfinished import of the same input, even one that the checkpoint names.
 	Restart bool
 	// AllowedKeys is nil unless the store's certificate has prefixes.
 	AllowedKeys keys.RangeSet
@@ -135,7 +135,26 @@ func (r *importRun) finishImport(ctx context.Context, checkpoint *checkpointFile
 	if err = r.recovery.checkResult(ctx, err); err != nil || r.hasKeptLaterChanges() {
 		return err
 	}
-	return r.recovery.checkResult(ctx, deleteMarks(ctx, r.store, r.root, r.childMarks))
+	return r.deleteImport(ctx, checkpoint)
+}
+
+// deleteImport finishes an import whose keys have all been handled. Without a checkpoint, the repeat of a failed command
+// would be a new import once the root is gone, and undo later writes. So after that may be so, only a recovery fails the run.
+func (r *importRun) deleteImport(ctx context.Context, checkpoint *checkpointFile) error {
+	cleanupContext, cancel := withCancelGracePeriod(ctx)
+	defer cancel()
+	err := deleteMark(ctx, r.store, r.root)
+	if _, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown && checkpoint.file == nil {
+		r.options.Notify("the import has finished, but the cluster may not have recorded that; to write the same input again, pass --restart")
+	} else if err != nil {
+		return err
+	} else {
+		deleteDescendants(cleanupContext, r.store, r.childMarks)
+	}
+	if err := r.recovery.checkRoutes(cleanupContext); errors.Is(err, ErrShardRecovered) || checkpoint.file != nil && ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // hasKeptLaterChanges reports whether the run fails because of changes that a new import would undo.
@@ -147,33 +166,62 @@ func (r *importRun) hasKeptLaterChanges() bool {
 // openRoot finds or begins the import. The checkpoint names it before any record is sent.
 func (r *importRun) openRoot(ctx context.Context, checkpoint *checkpointFile) error {
 	id := sha256.Sum256(fmt.Appendf(nil, "%x overwrite=%t", r.input.Digest, r.options.Overwrite))
+	if r.options.Restart {
+		if err := checkpoint.clearImport(); err != nil {
+			return err
+		}
+	}
 	r.root = markName{start: r.input.GetFirstKey(), id: id[:markIDBytes], generation: checkpoint.Generation}
 	if r.root.generation != 0 {
 		r.comparesEarlierRuns, r.recovery.startEpoch = checkpoint.ComparesEarlierRuns, checkpoint.RecoveryEpoch
 		return r.recovery.checkResult(ctx, r.checkUnfinished(ctx))
 	}
-	// The comparison finds what earlier recoveries have lost.
 	if err := r.recovery.readStartEpoch(ctx); err != nil {
 		return err
 	}
-	root, err := createMark(ctx, r.store, r.root)
-	if err == nil && r.options.Restart && r.mayHaveEarlierRuns(root) {
-		if err = abandonImport(ctx, root); err == nil {
-			root, err = createMark(ctx, r.store, r.root)
+	currentEpoch := r.recovery.startEpoch
+	if err := r.findStartEpoch(ctx); err != nil {
+		return explainFirstMarkError(err)
+	}
+	if !r.options.Restart {
+		if err := r.recovery.checkRoutes(ctx); err != nil {
+			return err
 		}
+	}
+	root, err := createMark(ctx, r.store, r.root)
+	if err == nil && r.options.Restart {
+		root, err = r.restartImport(ctx, root)
+		r.recovery.startEpoch = currentEpoch
 	}
 	if err != nil {
 		return explainFirstMarkError(err)
 	}
 	r.root = root.markName
-	if r.comparesEarlierRuns = r.mayHaveEarlierRuns(root); r.comparesEarlierRuns {
+	if r.comparesEarlierRuns = root.isStarted(); r.comparesEarlierRuns {
 		r.options.Notify("continuing an unfinished import of the same input; the keys that it has handled are only compared")
 	}
 	return checkpoint.saveImport(r.input.Digest, r.root.generation, r.recovery.startEpoch, r.comparesEarlierRuns)
 }
 
-// mayHaveEarlierRuns takes a result of createMark. A recovery can undo the start of a root,
-// but not that of its descendants. A root that was just created has the shard's last version.
-func (r *importRun) mayHaveEarlierRuns(root *loadMark) bool {
-	return root.isStarted() || r.recovery.startEpoch > 0 && root.shardVersion != root.generation
+// restartImport deletes root with its descendants and their epoch marks, and returns a new root.
+func (r *importRun) restartImport(ctx context.Context, root *loadMark) (*loadMark, error) {
+	descendants, err := listDescendants(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	if err := deleteMark(ctx, r.store, root.markName); err != nil {
+		return nil, err
+	}
+	for _, name := range descendants {
+		r.childMarks = append(r.childMarks, name)
+		if _, err := r.findEpochMark(ctx, name.start, r.recovery.startEpoch); err != nil {
+			return nil, err
+		}
+	}
+	// An epoch mark that remained would fail the next run.
+	if err := deleteEachMark(ctx, r.store, r.childMarks); err != nil {
+		return nil, err
+	}
+	r.childMarks = nil
+	return createMark(ctx, r.store, r.root)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/finchline/splitkv/client"
 )
 
-// An import's only durable state is a tree of marks in the cluster; see pb.LoadMark. The root's ID is a
+// An import's position is a tree of marks in the cluster; see pb.LoadMark. The root's ID is a
 // digest of the input, and its range is the whole input. A mark handles a prefix of its range, and may
 // then give the rest to its children, irrevocably. So each key belongs to one mark, whatever the shards
 // are, and a shard writes a key only in the entry that moves that mark past it.
@@ -25,8 +25,8 @@ import (
 const (
 	markIDBytes = 16
 	// markDeletionTimeout bounds the cleanup of a finished import. A failure leaves small hidden rows.
-	markDeletionTimeout   = 10 * time.Second
-	parallelDeletionCount = 256
+	markDeletionTimeout = 10 * time.Second
+	parallelMarkCount   = 256
 )
 
 var errImportFinished = errors.New("another run has finished the import")
@@ -74,39 +74,33 @@ func deleteMark(ctx context.Context, store Store, name markName) error {
 	return nil
 }
 
-// deleteMarks finishes an import, so that the next one of its input is new.
-func deleteMarks(ctx context.Context, store Store, root markName, descendants []markName) error {
-	if err := deleteMark(ctx, store, root); err != nil {
-		return err
-	}
-	deleteDescendants(ctx, store, descendants)
-	return nil
-}
-
+// deleteDescendants requires that the root of their import, or the marker of their restore, is gone.
 func deleteDescendants(ctx context.Context, store Store, descendants []markName) {
 	ctx, cancel := context.WithTimeout(ctx, markDeletionTimeout)
 	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(parallelDeletionCount)
-	for _, name := range descendants {
-		group.Go(func() error { return deleteMark(ctx, store, name) })
-	}
-	_ = group.Wait()
+	_ = deleteEachMark(ctx, store, descendants)
 }
 
-// abandonImport finds the descendants of root, and deletes them with it.
-func abandonImport(ctx context.Context, root *loadMark) error {
-	var descendants []markName
+func deleteEachMark(ctx context.Context, store Store, names []markName) error {
+	var group errgroup.Group
+	group.SetLimit(parallelMarkCount)
+	for _, name := range names {
+		group.Go(func() error { return deleteMark(ctx, store, name) })
+	}
+	return group.Wait()
+}
+
+func listDescendants(ctx context.Context, root *loadMark) (descendants []markName, _ error) {
 	for queue := []*loadMark{root}; len(queue) > 0; queue = queue[1:] {
 		for index := range queue[0].state.ChildStarts {
 			if child, err := readMark(ctx, root.store, queue[0].getChildName(index)); err == nil {
 				queue, descendants = append(queue, child), append(descendants, child.markName)
 			} else if !errors.Is(err, errImportFinished) {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return deleteMarks(ctx, root.store, root.markName, descendants)
+	return descendants, nil
 }
 
 func (m *loadMark) isDivided() bool { return len(m.state.ChildStarts) > 0 }

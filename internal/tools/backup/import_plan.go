@@ -14,47 +14,68 @@ import (
 )
 
 const (
-	// minRangeBytes of input justify the four small requests that another range costs.
+	// minRangeBytes of input justify the six small requests that another range costs.
 	minRangeBytes = 2 << 20
 	// maxParallelRangeCount bounds the command's memory.
 	maxParallelRangeCount = 128
 )
 
-// importPlan says how one run spreads its work. Only speed depends on it, so its routes may be stale.
+// importPlan says how one run spreads its work. Its routes may be stale.
 type importPlan struct {
-	// boundaries ascend. They are the starts of the shards, and quantiles of the input.
-	boundaries [][]byte
+	// Both ascend, and have only keys of the input, so that no other key's shard holds a mark.
+	shardStarts, quantiles [][]byte
 	// rangeSlots bounds the ranges that are read and loaded at once, each with one request in flight.
 	rangeSlots *semaphore.Weighted
 }
 
-func newImportPlan(ctx context.Context, store Store, input *recordsort.Input, allowed keys.RangeSet) (*importPlan, error) {
+func newImportPlan(ctx context.Context, store Store, input *recordsort.Input) (*importPlan, error) {
 	routes, err := listAllRoutes(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	rangeCount := int64(min(countParallelLoads(routes), maxParallelRangeCount))
+	shardStarts, err := listFirstKeys(input, routes)
 	quantiles := input.ListQuantiles(int(min(1+input.ByteCount/minRangeBytes, rangeCount)))
-	plan := &importPlan{boundaries: slices.Concat(quantiles, listShardStarts(routes)), rangeSlots: semaphore.NewWeighted(rangeCount)}
-	// A boundary becomes the start of a mark, which needs access to that key.
-	plan.boundaries = slices.DeleteFunc(plan.boundaries, func(key []byte) bool { return allowed != nil && !allowed.Contains(key) })
-	slices.SortFunc(plan.boundaries, bytes.Compare)
-	plan.boundaries = slices.CompactFunc(plan.boundaries, bytes.Equal)
-	return plan, nil
+	return &importPlan{shardStarts: shardStarts, quantiles: quantiles, rangeSlots: semaphore.NewWeighted(rangeCount)}, err
 }
 
-// listChildStarts returns firstKey, followed by evenly chosen boundaries between it and end.
+// listFirstKeys returns the input's first key in each shard that has one.
+func listFirstKeys(input *recordsort.Input, routes []*pb.Route) (firstKeys [][]byte, _ error) {
+	for _, start := range listShardStarts(routes) {
+		cursor, err := input.NewCursor(keys.Range{Start: start})
+		if err != nil {
+			return nil, err
+		}
+		if cursor.HasNext() {
+			firstKeys = append(firstKeys, cursor.GetNextKey())
+		}
+	}
+	slices.SortFunc(firstKeys, bytes.Compare)
+	return slices.CompactFunc(firstKeys, bytes.Equal), nil
+}
+
+// listChildStarts returns firstKey, followed by evenly chosen boundaries between it and end. Only a range
+// within one shard is divided at quantiles, so that the shard's first epoch mark precedes all its records.
 func (p *importPlan) listChildStarts(firstKey, end []byte) [][]byte {
-	inner := p.boundaries[countKeysThrough(p.boundaries, firstKey):]
-	if len(end) > 0 {
-		count, _ := slices.BinarySearchFunc(inner, end, bytes.Compare)
-		inner = inner[:count]
+	inner := selectKeysBetween(p.shardStarts, firstKey, end)
+	if len(inner) == 0 {
+		inner = selectKeysBetween(p.quantiles, firstKey, end)
 	}
 	starts, childCount := [][]byte{firstKey}, min(len(inner)+1, pb.MaxLoadMarkChildren)
 	for index := 1; index < childCount; index++ {
 		starts = append(starts, inner[index*(len(inner)+1)/childCount-1])
 	}
 	return starts
+}
+
+// selectKeysBetween excludes both bounds. An empty end is no bound.
+func selectKeysBetween(ascending [][]byte, start, end []byte) [][]byte {
+	inner := ascending[countKeysThrough(ascending, start):]
+	if len(end) > 0 {
+		count, _ := slices.BinarySearchFunc(inner, end, bytes.Compare)
+		inner = inner[:count]
+	}
+	return inner
 }
 
 func countKeysThrough(ascending [][]byte, key []byte) int {

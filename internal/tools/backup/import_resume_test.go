@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,8 +138,11 @@ func (s interceptedStore) Submit(request *pb.Request, timeout time.Duration, don
 func TestDelayedRequestsOfKilledImportUndoNoDelete(t *testing.T) {
 	for _, nextInput := range []string{exportedSeat, exportedSeat + "\n"} {
 		cluster := newFakeCluster()
+		var mutex sync.Mutex
 		var delayedLoads []*pb.LoadRequest
 		_, err := importText(t.Context(), interceptedStore{cluster, func(load *pb.LoadRequest) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
 			delayedLoads = append(delayedLoads, load.CloneVT())
 			return len(load.Records) == 0
 		}}, exportedSeat, ImportOptions{Overwrite: true})
@@ -154,13 +158,15 @@ func TestDelayedRequestsOfKilledImportUndoNoDelete(t *testing.T) {
 
 func TestSuspendedImportWritesNothingAfterAnotherRunFinished(t *testing.T) {
 	cluster, input := newFakeCluster("m"), formatLine("hold", "1")+formatLine("seat", "1")
+	var seatRequestCount atomic.Int32
 	finishImport := sync.OnceFunc(func() {
 		_, err := importText(t.Context(), cluster, input, ImportOptions{})
 		assert.NoError(t, err)
 		assert.NoError(t, cluster.Load(t.Context(), []client.Record{{Key: "seat", ExpiresAt: pastExpiry}}))
 	})
 	omissions, err := importText(t.Context(), interceptedStore{cluster, func(load *pb.LoadRequest) bool {
-		if string(load.Mark.Start) == "m" {
+		// The first request for that key creates its epoch mark, before the root is divided.
+		if string(load.Mark.Start) == "seat" && seatRequestCount.Add(1) > 1 {
 			finishImport()
 		}
 		return true

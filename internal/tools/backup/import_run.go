@@ -38,8 +38,9 @@ type importRun struct {
 	comparesEarlierRuns bool
 
 	// mutex also serializes options.Notify.
-	mutex      sync.Mutex
-	omissions  Omissions
+	mutex     sync.Mutex
+	omissions Omissions
+	// childMarks, which include the epoch marks, are deleted after the root.
 	childMarks []markName
 }
 
@@ -52,7 +53,7 @@ func newImportRun(store Store, input *recordsort.Input, options ImportOptions, p
 		store: store, input: input, options: options, progress: progress, expiry: expiryChecker{store: store, probeScope: probeScope},
 		offset: drawEpochOffset(minImportOffset), leaders: leaderSlots{store: store, slotCount: importRequestsPerLeader},
 		recovery: recoveryCheck{
-			store: store, remedy: "delete the import's checkpoint file, if it has one, and repeat it with --restart, which writes all its keys again",
+			store: store, remedy: "repeat the import with --restart, which writes all its keys again",
 			isLoaded: func(span keys.Range) bool {
 				cursor, err := input.NewCursor(span)
 				return err != nil || cursor.HasNext()
@@ -72,7 +73,10 @@ func (r *importRun) loadInput(ctx context.Context) (err error) {
 	if err := r.startEpoch(ctx); err != nil {
 		return err
 	}
-	if r.plan, err = newImportPlan(ctx, r.store, r.input, r.options.AllowedKeys); err != nil {
+	if r.plan, err = newImportPlan(ctx, r.store, r.input); err != nil {
+		return err
+	}
+	if err := r.createEpochMark(ctx, r.input.GetLastKey()); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -88,7 +92,11 @@ func (r *importRun) startRange(ctx context.Context, group *errgroup.Group, name 
 		}
 		defer r.plan.rangeSlots.Release(1)
 		mark, err := r.loadRange(ctx, name, end)
-		if err != nil || mark == nil {
+		if err != nil || mark == nil || !mark.isDivided() {
+			return err
+		}
+		// If a recovery has undone an earlier division, other marks have handled the keys of these children.
+		if err := r.recovery.checkRoutes(ctx); err != nil {
 			return err
 		}
 		for index := range mark.state.ChildStarts {
@@ -138,21 +146,27 @@ func (r *importRun) loadRange(ctx context.Context, name markName, end []byte) (*
 	return mark, nil
 }
 
-func (r *importRun) openMark(ctx context.Context, name markName) (*loadMark, error) {
-	if name.generation != 0 {
-		return readMark(ctx, r.store, name)
-	}
-	mark, err := createMark(ctx, r.store, name)
-	if err != nil {
-		return nil, err
-	}
-	r.mutex.Lock()
-	r.childMarks = append(r.childMarks, mark.markName)
-	r.mutex.Unlock()
-	if mark.isStarted() {
-		return mark, nil
+func (r *importRun) openMark(ctx context.Context, name markName) (mark *loadMark, _ error) {
+	var group errgroup.Group
+	group.Go(func() error { return r.createEpochMark(ctx, name.start) })
+	group.Go(func() (err error) {
+		if name.generation != 0 {
+			mark, err = readMark(ctx, r.store, name)
+		} else if mark, err = createMark(ctx, r.store, name); err == nil {
+			r.addChildMark(mark.markName)
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil || name.generation != 0 || mark.isStarted() {
+		return mark, err
 	}
 	return mark, r.checkUnfinished(ctx)
+}
+
+func (r *importRun) addChildMark(name markName) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.childMarks = append(r.childMarks, name)
 }
 
 // advanceMark sends the records of cursor, until none remains or the mark is divided.

@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
@@ -20,9 +19,10 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 	selection := addRangeFlags(command)
 	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue at its last partition")
 	location := command.Flags().String("from-backup", "", "read this backup or archive, a directory or s3://BUCKET/PREFIX, in place of a cluster")
-	isPartial := command.Flags().Bool("partial", false, "omit and name the shards that do not serve for 10s")
+	isPartial := command.Flags().Bool("partial", false, "omit and name the shards that do not serve for 10s, and the partitions that their transactions keep locked")
 	addAsOfFlags(command)
-	command.MarkFlagsMutuallyExclusive("from-backup", "resume", "partial")
+	command.MarkFlagsMutuallyExclusive("from-backup", "resume")
+	command.MarkFlagsMutuallyExclusive("from-backup", "partial")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if *resume && path == "-" {
@@ -39,12 +39,12 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 		}
 		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
 			var source backup.LineStore = store
-			var missing []keys.Range
+			partial := &backup.PartialStore{}
 			if *isPartial {
-				if missing, err = backup.ListUnservedRanges(command.Context(), store, span); err != nil {
+				if partial, err = backup.NewPartialStore(command.Context(), store, span, newProgressPrinter(command).printNotice); err != nil {
 					return err
 				}
-				source = backup.SkipRanges(store, missing)
+				source = partial
 			}
 			summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
 				if path == "-" {
@@ -55,7 +55,7 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 			if err != nil {
 				return err
 			}
-			if summary = summary.addMissingRanges(missing); path == "-" {
+			if summary = summary.addMissingRanges(partial.MissingRanges); path == "-" {
 				summary.printMissingRanges(command.ErrOrStderr())
 				return nil
 			}

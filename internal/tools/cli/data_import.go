@@ -110,10 +110,7 @@ func checkExportFinished(path string) error {
 // explainOmissions returns nil if the cluster holds the last unexpired line of every key.
 func explainOmissions(omissions backup.Omissions, settings backup.ImportOptions) error {
 	var conflictErr, missingErr error
-	restartAdvice := "--restart writes them again"
-	if settings.CheckpointPath != "" {
-		restartAdvice += ", once the checkpoint is deleted"
-	}
+	const restartAdvice = "--restart writes them again"
 	if omissions.ConflictCount > 0 {
 		advice := "--overwrite replaces them"
 		if settings.Overwrite {

@@ -43,6 +43,9 @@ func (c *Cursor) isBeforeEnd(key []byte) bool {
 // HasNext reports whether a record remains.
 func (c *Cursor) HasNext() bool { return len(c.readers) > 0 }
 
+// GetNextKey returns a copy of the next record's key. HasNext must be true.
+func (c *Cursor) GetNextKey() []byte { return bytes.Clone(c.readers[0].key) }
+
 // ReadBatch returns the next records: as many as fit maxBytes with their overhead, and at least one if any remains.
 func (c *Cursor) ReadBatch(maxBytes int) ([]*pb.Record, error) {
 	var entries []byte

@@ -129,6 +129,11 @@ func (in *Input) GetFirstKey() []byte {
 	return slices.MinFunc(in.runs, func(a, b *run) int { return bytes.Compare(a.index[0].key, b.index[0].key) }).index[0].key
 }
 
+// GetLastKey returns the highest key. RecordCount must be positive.
+func (in *Input) GetLastKey() []byte {
+	return slices.MaxFunc(in.runs, func(a, b *run) int { return bytes.Compare(a.lastKey, b.lastKey) }).lastKey
+}
+
 // EstimateBytes returns about the part of ByteCount whose keys are in span.
 func (in *Input) EstimateBytes(span keys.Range) int64 {
 	var spanBytes, totalBytes int64

@@ -1,0 +1,86 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// outageStore has one page for each record. Its keys do not serve, are locked, or interrupt the export.
+type outageStore struct {
+	recoverableStore
+	unserved                      keys.RangeSet
+	lockedPartition, interruptKey string
+}
+
+func (s outageStore) BatchGet(ctx context.Context, readKeys ...string) ([]client.Record, error) {
+	if s.unserved.Contains([]byte(readKeys[0])) {
+		return nil, context.DeadlineExceeded
+	}
+	return s.fakeCluster.BatchGet(ctx, readKeys...)
+}
+
+func (s outageStore) ScanSnapshotPage(ctx context.Context, start, end, _ string, _ int) (client.Page, error) {
+	page, err := s.ScanPage(ctx, start, end, 1)
+	switch {
+	case s.unserved.Contains([]byte(start)) || len(page.Records) > 0 && page.Records[0].Key == s.interruptKey:
+		return client.Page{}, io.ErrUnexpectedEOF
+	case len(page.Records) > 0 && string(keys.Partition([]byte(page.Records[0].Key))) == s.lockedPartition:
+		return client.Page{}, &client.RejectedError{Reason: client.ReasonOverloaded, LockedPartition: s.lockedPartition}
+	}
+	return page, err
+}
+
+func newOutageStore(recordKeys ...string) outageStore {
+	store := outageStore{recoverableStore: newRecoverableStore("m")}
+	for _, key := range recordKeys {
+		store.putValue(key, "1")
+	}
+	return store
+}
+
+func exportPartially(t *testing.T, store LineStore, path string) (keys.RangeSet, error) {
+	partial, err := NewPartialStore(t.Context(), store, keys.Range{}, func(string) {})
+	require.NoError(t, err)
+	err = ExportFile(t.Context(), partial, keys.Range{}, path, true, new(Progress))
+	return partial.MissingRanges, err
+}
+
+func countLines(t *testing.T, path string) int {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return strings.Count(string(content), "\n")
+}
+
+func TestResumedExportNamesGapsOfEarlierRun(t *testing.T) {
+	store, path := newOutageStore("cart", "order", "seat", "zone"), filepath.Join(t.TempDir(), "export")
+	store.unserved, store.interruptKey = keys.RangeSet{{End: []byte("m")}}, "zone"
+	_, err := exportPartially(t, store, path)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+
+	store.unserved, store.interruptKey = nil, ""
+	require.ErrorContains(t, ExportFile(t.Context(), store, keys.Range{}, path, true, new(Progress)), "pass --partial")
+	missing, err := exportPartially(t, store, path)
+	require.NoError(t, err)
+	require.Len(t, missing, 1)
+	require.Equal(t, keys.Range{End: []byte("m")}.String(), missing[0].String())
+	require.Equal(t, 3, countLines(t, path))
+}
+
+func TestExportEndsAtStuckLockUnlessItIsPartial(t *testing.T) {
+	store, path := newOutageStore("order", "seat#1", "seat#2", "zone"), filepath.Join(t.TempDir(), "export")
+	store.lockedPartition = "seat#"
+	require.Equal(t, "seat#", getLockedPartition(ExportFile(t.Context(), store, keys.Range{}, path, false, new(Progress))))
+	missing, err := exportPartially(t, store, path)
+	require.NoError(t, err)
+	require.Equal(t, keys.RangeSet{{Start: []byte("seat#1"), End: []byte("seat$")}}, missing)
+	require.Equal(t, 2, countLines(t, path))
+}
