@@ -14,8 +14,9 @@ import (
 // For a prefix, end is PrefixEnd(prefix). It takes WithIdempotencyKey and AllowUnbounded.
 //
 // The shards delete their parts in key order, each atomically. After an UnknownError, a first part of the
-// range may be gone. A repeat with the same idempotency key deletes only the rest, and so never a record
-// that was written after its part was deleted. The Result has only Replayed, if no rest was left.
+// range may be gone. A repeat with the same idempotency key deletes only the rest, and so no record that
+// was written after its part was deleted, if an attempt has reached that part in the last 10 minutes.
+// The Result has only Replayed, if earlier calls had left no rest.
 func (c *Client) DeleteRange(ctx context.Context, start, end string, options ...Option) (Result, error) {
 	request := &pb.DeleteRangeRequest{Start: []byte(start), End: []byte(end)}
 	builder := txnBuilder{txn: &pb.TxnRequest{}, deleteRange: request}
@@ -25,8 +26,9 @@ func (c *Client) DeleteRange(ctx context.Context, start, end string, options ...
 	request.IdempotencyKey = []byte(cmp.Or(string(builder.txn.IdempotencyKey), rand.Text()))
 	request.IsNewKey = len(builder.txn.IdempotencyKey) == 0
 	var settledAt time.Time
+	deadline := readClock() + min(c.getTimeout(ctx), maxReadTimeout)
 	response, _ := request.ExecuteParts(func(part *pb.Request) (*pb.Response, error) {
-		response, err := c.execute(ctx, part)
+		response, err := c.executeWithin(ctx, part, deadline-readClock())
 		if unknown, ok := errors.AsType[*UnknownError](err); ok {
 			settledAt = unknown.SettledAt
 		} else {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,11 +18,19 @@ const maxLoadBytes = 1 << 20
 // order and partition, and the last record of a repeated key wins. Each gets a
 // new version above its given Version, and keeps its ExpiresAt.
 //
-// Load is not atomic: after any error except an invalid record's, some records
-// may have been written. If others write the same keys, use LoadIf or LoadEach.
+// Load is not atomic: after an UnknownError, any of the records may have been
+// written, and after a RejectedError none. If others write the same keys, use LoadIf or LoadEach.
 func (c *Client) Load(ctx context.Context, records []Record) error {
-	_, err := c.LoadEach(ctx, records, nil)
-	return err
+	return convertPartialLoad(c.LoadEach(ctx, records, nil))
+}
+
+// convertPartialLoad returns the error of a whole load, which is not rejected once a record has been written.
+func convertPartialLoad(results []LoadResult, err error) error {
+	rejected, isRejected := errors.AsType[*RejectedError](err)
+	if !isRejected || !slices.ContainsFunc(results, func(result LoadResult) bool { return result.Outcome == pb.Outcome_OUTCOME_APPLIED }) {
+		return err
+	}
+	return &UnknownError{Message: "only some records are loaded: " + rejected.Message, SettledAt: time.Now(), cause: rejected.cause}
 }
 
 // LoadIf is like Load, but writes a record only if its key has the version in
@@ -41,7 +50,7 @@ func (c *Client) LoadIf(
 		}
 	}
 	slices.Sort(conflictingKeys)
-	return slices.Compact(conflictingKeys), err
+	return slices.Compact(conflictingKeys), convertPartialLoad(results, err)
 }
 
 // LoadResult is the outcome of one record of a load.
@@ -55,6 +64,7 @@ type LoadResult struct {
 // LoadEach is like Load if expectedVersions is nil, and otherwise like LoadIf, with one version
 // for each record. Also after an error, it returns the result of each record's key, so that the
 // caller can repeat only the rejected records. Repeating any other could undo a later write.
+// A RejectedError speaks only of those records.
 func (c *Client) LoadEach(ctx context.Context, records []Record, expectedVersions []uint64) ([]LoadResult, error) {
 	return c.loadParts(ctx, records, expectedVersions, func(part []*pb.Record, versions []uint64, timeout time.Duration) (*pb.Response, error) {
 		load := &pb.LoadRequest{Records: part}

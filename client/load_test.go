@@ -62,3 +62,20 @@ func TestPartsOfBatchGetShareOneTimeout(t *testing.T) {
 	require.ErrorAs(t, err, new(*RejectedError))
 	require.Less(t, requestCount.Load(), int64(20))
 }
+
+func TestLoadIsRejectedOnlyIfNoRecordWasWritten(t *testing.T) {
+	c := startMock(t, func(e exchange) *pb.Response {
+		if string(e.FirstKey()) == "z" {
+			return newRejection(ReasonDiskFull, "disk full")
+		}
+		return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 7, LoadedCount: 1}
+	}).connect(Config{})
+	require.ErrorAs(t, c.Load(t.Context(), []Record{{Key: "z"}}), new(*RejectedError))
+	records := []Record{{Key: "a"}, {Key: "z"}}
+	_, conditionalErr := c.LoadIf(t.Context(), records, nil)
+	for _, err := range []error{c.Load(t.Context(), records), conditionalErr} {
+		require.ErrorAs(t, err, new(*UnknownError))
+		require.NotErrorAs(t, err, new(*RejectedError))
+		require.ErrorContains(t, err, "disk full")
+	}
+}

@@ -27,6 +27,7 @@ func (n *Node) newTransactionService() *transactions.Service {
 	return transactions.New(transactions.Options{
 		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
 		CheckEnabled: n.checkTransactionsEnabled, FindShard: findShard, CountWithheld: n.gateway.CountWithheld,
+		GetClusterVersion: n.shared.Host.GetClusterVersion,
 		FindTable: func(key []byte) *txntable.Applied {
 			if local := n.replicas.get(findShard(key)); local != nil && isServingLeader(local.View()) {
 				return local.GetTxnTable()

@@ -64,7 +64,7 @@ func TestRangeDeleteThroughEachInterface(t *testing.T) {
 		require.False(t, deleteEvent(), name)
 		require.Equal(t, outside, listKeys(t, store), name)
 		loadKeys(t, store, "new", inside...)
-		require.True(t, deleteEvent(), name)
+		require.Equal(t, name != "gRPC", deleteEvent(), "%s: a retry with a write ID returns the first result", name)
 		require.Len(t, listKeys(t, store), 5, name)
 	}
 

@@ -46,18 +46,19 @@ func (r *DeleteRangeRequest) validate() error {
 }
 
 // ExecuteParts passes execute the request and then each remainder, and returns the response for the whole range.
-// That is rejected only if no part was deleted, and replayed only if all were before. An error of execute ends it.
+// That is rejected only if no part was deleted, and replayed only if earlier calls had deleted all. An error of execute ends it.
 func (r *DeleteRangeRequest) ExecuteParts(execute func(*Request) (*Response, error)) (*Response, error) {
-	whole := &Response{Outcome: Outcome_OUTCOME_APPLIED, Replayed: true}
+	whole, isNewKey := &Response{Outcome: Outcome_OUTCOME_APPLIED, Replayed: !r.IsNewKey}, r.IsNewKey
 	for part := r; part != nil; {
 		request := &Request{DeleteRange: part.CloneVT()}
-		// A part that is not replayed derives the next key from a new version.
-		request.DeleteRange.IsNewKey = r.IsNewKey || !whole.Replayed
+		request.DeleteRange.IsNewKey = isNewKey
 		request.SetWriteID(r.WriteId.CloneVT())
 		response, err := execute(request)
 		switch {
 		case response.GetOutcome() == Outcome_OUTCOME_APPLIED:
-			whole.Replayed, part = whole.Replayed && response.Replayed, response.Remainder
+			// A part that is not replayed derives the next key from a new version.
+			isNewKey, part = isNewKey || !response.Replayed, response.Remainder
+			whole.Replayed = whole.Replayed && response.Replayed && !response.ReplayedForWriteId
 		case part == r || response == nil:
 			return response, err
 		default:

@@ -1485,6 +1485,7 @@ type DeleteRangeRequest struct {
 	// Lets end be empty, which means no upper bound.
 	AllowUnbounded bool `protobuf:"varint,3,opt,name=allow_unbounded,json=allowUnbounded,proto3" json:"allow_unbounded,omitempty"`
 	// For 10 minutes, a repeat deletes only the parts that no earlier attempt has deleted.
+	// If the range has several parts, each repeat restarts that time for the parts that it reaches.
 	// The key's scope is the partition of start. It is required on a stream.
 	IdempotencyKey []byte `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// One ID may serve a request and all its remainders.
@@ -1845,6 +1846,8 @@ type TxnPhase struct {
 	MinVersion uint64 `protobuf:"varint,5,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	// With an idempotency key: the fingerprint of the whole transaction.
 	Fingerprint []byte `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Set if it differs: the fingerprint with each condition on version 0 as KIND_ABSENT.
+	NormalizedFingerprint []byte `protobuf:"bytes,290,opt,name=normalized_fingerprint,json=normalizedFingerprint,proto3" json:"normalized_fingerprint,omitempty"`
 	// The merged result of the other parts. Unless it is applied, the attempt does not commit.
 	Prepared *Response `protobuf:"bytes,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// The indexes of its counters and records in the transaction's result. They ascend.
@@ -1933,6 +1936,13 @@ func (x *TxnPhase) GetMinVersion() uint64 {
 func (x *TxnPhase) GetFingerprint() []byte {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *TxnPhase) GetNormalizedFingerprint() []byte {
+	if x != nil {
+		return x.NormalizedFingerprint
 	}
 	return nil
 }
@@ -3624,6 +3634,9 @@ type Response struct {
 	RelayAdvice *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
 	// As in WriteResponse.
 	Replayed bool `protobuf:"varint,12,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// Range delete, with replayed: an earlier attempt with this WriteID deleted the part. The part then counts
+	// as deleted by this call, but its remainder may have been sent before, and so has no new key.
+	ReplayedForWriteId bool `protobuf:"varint,290,opt,name=replayed_for_write_id,json=replayedForWriteId,proto3" json:"replayed_for_write_id,omitempty"`
 	// Only between nodes: the state of the request's TxnAttempt.
 	TxnState TxnState `protobuf:"varint,50,opt,name=txn_state,json=txnState,proto3,enum=splitkv.v1.TxnState" json:"txn_state,omitempty"`
 	// Only between nodes: the index of the operation that conflicted, among the conditions and then the mutations.
@@ -3809,6 +3822,13 @@ func (x *Response) GetRelayAdvice() *RelayAdvice {
 func (x *Response) GetReplayed() bool {
 	if x != nil {
 		return x.Replayed
+	}
+	return false
+}
+
+func (x *Response) GetReplayedForWriteId() bool {
+	if x != nil {
+		return x.ReplayedForWriteId
 	}
 	return false
 }
@@ -4649,7 +4669,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\fR\x04home\x12'\n" +
 	"\x0fpriority_micros\x18\x04 \x01(\x10R\x0epriorityMicros\x12'\n" +
-	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\xed\x04\n" +
+	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\xa5\x05\n" +
 	"\bTxnPhase\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.TxnPhase.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x17\n" +
@@ -4658,7 +4678,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fparticipants\x18\x04 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12\x1f\n" +
 	"\vmin_version\x18\x05 \x01(\x04R\n" +
 	"minVersion\x12 \n" +
-	"\vfingerprint\x18\x06 \x01(\fR\vfingerprint\x120\n" +
+	"\vfingerprint\x18\x06 \x01(\fR\vfingerprint\x126\n" +
+	"\x16normalized_fingerprint\x18\xa2\x02 \x01(\fR\x15normalizedFingerprint\x120\n" +
 	"\bprepared\x18\a \x01(\v2\x14.splitkv.v1.ResponseR\bprepared\x12'\n" +
 	"\x0fcounter_indexes\x18\b \x03(\rR\x0ecounterIndexes\x12%\n" +
 	"\x0erecord_indexes\x18\t \x03(\rR\rrecordIndexes\x12'\n" +
@@ -4844,7 +4865,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\x90\t\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xc4\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4868,7 +4889,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
-	"\breplayed\x18\f \x01(\bR\breplayed\x121\n" +
+	"\breplayed\x18\f \x01(\bR\breplayed\x122\n" +
+	"\x15replayed_for_write_id\x18\xa2\x02 \x01(\bR\x12replayedForWriteId\x121\n" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +

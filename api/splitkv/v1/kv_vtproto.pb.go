@@ -514,6 +514,11 @@ func (m *TxnPhase) CloneVT() *TxnPhase {
 		copy(tmpBytes, rhs)
 		r.Fingerprint = tmpBytes
 	}
+	if rhs := m.NormalizedFingerprint; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NormalizedFingerprint = tmpBytes
+	}
 	if rhs := m.CounterIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1147,6 +1152,7 @@ func (m *Response) CloneVT() *Response {
 	r.RestoreStatus = m.RestoreStatus.CloneVT()
 	r.RelayAdvice = m.RelayAdvice.CloneVT()
 	r.Replayed = m.Replayed
+	r.ReplayedForWriteId = m.ReplayedForWriteId
 	r.TxnState = m.TxnState
 	r.ConflictIndex = m.ConflictIndex
 	r.Participant = m.Participant.CloneVT()
@@ -2036,6 +2042,9 @@ func (this *TxnPhase) EqualVT(that *TxnPhase) bool {
 		return false
 	}
 	if this.ExactMutationCount != that.ExactMutationCount {
+		return false
+	}
+	if string(this.NormalizedFingerprint) != string(that.NormalizedFingerprint) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2967,6 +2976,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReplayedForWriteId != that.ReplayedForWriteId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4405,6 +4417,15 @@ func (m *TxnPhase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NormalizedFingerprint) > 0 {
+		i -= len(m.NormalizedFingerprint)
+		copy(dAtA[i:], m.NormalizedFingerprint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NormalizedFingerprint)))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ExactMutationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactMutationCount))
@@ -6065,6 +6086,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplayedForWriteId {
+		i--
+		if m.ReplayedForWriteId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.ValueSequences) > 0 {
 		var pksize2 int
 		for _, num := range m.ValueSequences {
@@ -7422,6 +7455,10 @@ func (m *TxnPhase) SizeVT() (n int) {
 	if m.ExactMutationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactMutationCount))
 	}
+	l = len(m.NormalizedFingerprint)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8135,6 +8172,9 @@ func (m *Response) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReplayedForWriteId {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11519,6 +11559,40 @@ func (m *TxnPhase) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NormalizedFingerprint", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NormalizedFingerprint = append(m.NormalizedFingerprint[:0], dAtA[iNdEx:postIndex]...)
+			if m.NormalizedFingerprint == nil {
+				m.NormalizedFingerprint = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16440,6 +16514,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequences", wireType)
 			}
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplayedForWriteId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplayedForWriteId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20898,6 +20992,37 @@ func (m *TxnPhase) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NormalizedFingerprint", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NormalizedFingerprint = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25756,6 +25881,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueSequences", wireType)
 			}
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplayedForWriteId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplayedForWriteId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,6 +53,24 @@ func (r *TxnRequest) ComputeFingerprint() []byte {
 	return digest[:FingerprintBytes:FingerprintBytes]
 }
 
+// ComputeNormalizedFingerprint is ComputeFingerprint with each condition on version 0 as KIND_ABSENT,
+// which clients use interchangeably. It returns nil if there is no such condition.
+func (r *TxnRequest) ComputeNormalizedFingerprint() []byte {
+	var conditions []*Condition
+	for index, condition := range r.Conditions {
+		if condition.GetKind() == Condition_KIND_VERSION_EQUALS && condition.Version == 0 {
+			if conditions == nil {
+				conditions = slices.Clone(r.Conditions)
+			}
+			conditions[index] = &Condition{Kind: Condition_KIND_ABSENT, Key: condition.Key}
+		}
+	}
+	if conditions == nil {
+		return nil
+	}
+	return (&TxnRequest{Conditions: conditions, Mutations: r.Mutations}).ComputeFingerprint()
+}
+
 // GetFirstKey returns the key of the first mutation. A phase may have only conditions.
 func (r *TxnRequest) GetFirstKey() []byte {
 	if len(r.Mutations) == 0 {

@@ -13,6 +13,7 @@ const MAX_LOAD_BYTES = 1 << 20;
 const RECORD_OVERHEAD_BYTES = 32;
 const MAX_KEY_BYTES = 4096;
 const MAX_VALUE_BYTES = 1 << 20;
+const END_OF_EXPIRIES_MS = Date.UTC(10_000, 0);
 /** The records of a scan can be loaded as they are. */
 const RECORD_FIELDS = ["key", "value", "expiresAt", "expiresAtMicros", "version"];
 
@@ -26,13 +27,15 @@ function convertPartialFailure(error: unknown, progress: string, idempotencyKey?
 export async function deleteRange(dispatcher: Dispatcher, range: pb.DeleteRangeRequest, options: CallOptions): Promise<boolean> {
   const idempotencyKey = range.idempotencyKey ? copyBytes(range.idempotencyKey) : Buffer.from(randomUUID());
   const first = { ...range, idempotencyKey };
-  let isReplayed = true;
+  let isNewKey = !range.idempotencyKey;
+  let isReplayed = !isNewKey;
   for (let part: pb.DeleteRangeRequest | undefined = first; part;) {
-    // A part that is not replayed derives the next key from a new version.
-    const request: pb.DeleteRangeRequest = { ...part, isNewKey: !range.idempotencyKey || !isReplayed };
+    const request: pb.DeleteRangeRequest = { ...part, isNewKey };
     try {
       const response: pb.Response = await dispatcher.execute(DELETE_RANGE, request, options);
-      isReplayed &&= response.replayed === true;
+      // A part that is not replayed derives the next key from a new version.
+      isNewKey ||= !response.replayed;
+      isReplayed &&= !isNewKey && !response.replayedForWriteId;
       part = response.remainder;
     } catch (error) {
       if (part === first && error instanceof RejectedError) throw error;
@@ -48,25 +51,38 @@ interface LoadEntry extends pb.Record {
   expectedVersion: bigint;
 }
 
+/** A stored record has both fields, so a program that changes only one must not get the other's expiry. */
+function convertExpiry(record: LoadRecord): bigint {
+  const { expiresAt, expiresAtMicros } = record;
+  if (expiresAt !== undefined && !(expiresAt instanceof Date && expiresAt.getTime() > 0 && expiresAt.getTime() < END_OF_EXPIRIES_MS)) {
+    throw newArgumentError("expiresAt", expiresAt, "a Date in the years 1970 to 9999");
+  }
+  const expiryMs = BigInt(expiresAt?.getTime() ?? 0);
+  if (expiresAtMicros === undefined) return expiryMs * 1000n;
+  if (typeof expiresAtMicros !== "bigint" || expiresAtMicros < 0n || expiresAtMicros / 1000n >= END_OF_EXPIRIES_MS) {
+    throw newArgumentError("expiresAtMicros", expiresAtMicros, "a bigint of microseconds in the years 1970 to 9999, or 0n for no TTL");
+  }
+  if ("expiresAt" in record && (expiresAtMicros + 999n) / 1000n !== expiryMs) {
+    throw newArgumentError("expiresAt", expiresAt, `the time of expiresAtMicros, which is ${expiresAtMicros}; to change it, give only one`);
+  }
+  return expiresAtMicros;
+}
+
 function convertLoadRecord(record: LoadRecord | ConditionalLoadRecord, isConditional: boolean): LoadEntry {
   checkOptionNames(record, isConditional ? [...RECORD_FIELDS, "expectedVersion"] : RECORD_FIELDS);
-  const { expiresAt } = record;
   const key = toBytes("key", record.key);
   const value = toBytes("value", record.value);
   // The node would find these only after earlier parts have applied.
   if (key.length < 1 || key.length > MAX_KEY_BYTES) throw newArgumentError("key", record.key, `1 to ${MAX_KEY_BYTES} bytes`);
   if (value.length > MAX_VALUE_BYTES)
     throw newArgumentError(`the value of key ${quoteKey(key)}`, record.value, `at most ${MAX_VALUE_BYTES} bytes`);
-  if (expiresAt !== undefined && !(expiresAt instanceof Date && expiresAt.getTime() > 0 && expiresAt.getUTCFullYear() < 10_000)) {
-    throw newArgumentError("expiresAt", expiresAt, "a Date in the years 1970 to 9999");
-  }
   if (isConditional && !("expectedVersion" in record))
     throw newArgumentError("expectedVersion", undefined, "a version, or 0n for an absent key");
   return {
     key,
     value,
     version: toVersion("version", record.version ?? 0n),
-    expiresAtMicros: BigInt(expiresAt?.getTime() ?? 0) * 1000n,
+    expiresAtMicros: convertExpiry(record),
     expectedVersion: "expectedVersion" in record ? toVersion("expectedVersion", record.expectedVersion) : 0n,
   };
 }

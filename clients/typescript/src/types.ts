@@ -113,6 +113,8 @@ export interface LoadRecord {
   key: Bytes;
   value: Bytes;
   expiresAt?: Date | undefined;
+  /** The exact expiry, or 0n for none. If the record has `expiresAt` too, they must agree. */
+  expiresAtMicros?: bigint;
   /** The record gets a version above this one. */
   version?: bigint;
 }

@@ -126,6 +126,25 @@ test("an invalid argument is rejected, and writes nothing", async () => {
   assert.deepEqual(await collect(store.scan({ prefix: "bad" })), []);
 });
 
+test("a load keeps either form of an expiry, and rejects two that differ", async () => {
+  await store.put("expiry/source", "", { ttlMs: 600_000 });
+  const source = await store.get("expiry/source");
+  assert.ok(source);
+  const { value, expiresAtMicros } = source;
+  await store.load([
+    { key: "expiry/exact", value, expiresAtMicros },
+    { ...source, key: "expiry/copy" },
+  ]);
+  const copies = await store.batchGet(["expiry/exact", "expiry/copy"]);
+  assert.deepEqual(
+    copies.map((copy) => copy?.expiresAtMicros),
+    [expiresAtMicros, expiresAtMicros],
+  );
+  for (const change of [{ expiresAt: new Date() }, { expiresAt: undefined }, { expiresAtMicros: 0n }, { expiresAtMicros: -1n }]) {
+    await assert.rejects(store.load([{ ...source, ...change }]), { reason: "invalid", message: /expiresAt/ });
+  }
+});
+
 test("loads, batches, scans and range deletes cross shards", async () => {
   const keys = Array.from({ length: 3000 }, (_, index) => `load/${index}`);
   await store.load([...keys.map((key) => ({ key, value: key.repeat(100) })), { key: "load/0", value: "last" }]);

@@ -123,6 +123,7 @@ test("calls that share a signal add one listener, and all end with it", async (c
   assert.equal(getEventListeners(controller.signal, "abort").length, 1);
   controller.abort();
   await Promise.all(reads);
+  assert.equal(getEventListeners(controller.signal, "abort").length, 0);
 });
 
 test("without a confirmed time, the first attempt only asks the shard for it", async (context) => {
@@ -161,6 +162,16 @@ test("a range delete that stops after a part is unknown", async (context) => {
     name: "UnknownOutcomeError",
     idempotencyKey: Buffer.from("clear"),
   });
+});
+
+test("a range delete that finds its own attempt is not replayed, and its remainder has no new key", async (context) => {
+  const replayed = { ...APPLIED, replayed: true };
+  const first = { ...replayed, replayedForWriteId: true, remainder: { start: Buffer.from("m") } };
+  const { endpoints, requests } = await startNode(context, [first, replayed, replayed]);
+  const store = await connect(context, { endpoints, clusterId: "first" });
+  assert.equal((await store.deleteRange({ start: "a", end: "z" }, { idempotencyKey: "clear" })).replayed, false);
+  assert.ok(!requests[1]?.deleteRange?.isNewKey);
+  assert.equal((await store.deleteRange({ start: "a", end: "z" })).replayed, false);
 });
 
 test("a scan starts a partition again after a lost snapshot", async (context) => {

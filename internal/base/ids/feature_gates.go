@@ -76,6 +76,9 @@ const (
 // FeatureSharedReadValues allows a retry result that refers to the values of its gets.
 const FeatureSharedReadValues = Feature(ClusterVersion4)
 
+// FeatureNormalizedFingerprints allows a commit's normalized_fingerprint, and an idempotency row that stores it.
+const FeatureNormalizedFingerprints = Feature(ClusterVersion4)
+
 // FeatureScopedProbes allows a load's fenced_prefixes.
 const FeatureScopedProbes = Feature(ClusterVersion4)
 

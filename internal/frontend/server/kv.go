@@ -109,8 +109,9 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 }
 
 func (k *kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.WriteResponse, error) {
+	hasKey := len(request.IdempotencyKey) > 0
 	switch id := request.WriteId; {
-	case len(request.IdempotencyKey) > 0:
+	case hasKey:
 	case id != nil:
 		request.IdempotencyKey = fmt.Appendf(nil, "write_id %x-%x-%d", id.ClientHigh, id.ClientLow, id.Sequence)
 	default:
@@ -120,7 +121,7 @@ func (k *kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequ
 	if err != nil {
 		return nil, err
 	}
-	return &pb.WriteResponse{Outcome: response.Outcome, Failure: response.Failure, Replayed: response.Replayed}, nil
+	return &pb.WriteResponse{Outcome: response.Outcome, Failure: response.Failure, Replayed: hasKey && response.Replayed}, nil
 }
 
 // execute waits for the response to request. An invalid request is an error, beside its response.

@@ -182,6 +182,9 @@ func (a *attempt) sendCommit(phase *pb.TxnPhase, receive func(*pb.Response)) {
 	}
 	if len(commit.IdempotencyKey) > 0 {
 		phase.Fingerprint = a.txn.ComputeFingerprint()
+		if normalized := a.txn.ComputeNormalizedFingerprint(); normalized != nil && a.sender.GetClusterVersion().Allows(ids.FeatureNormalizedFingerprints) {
+			phase.NormalizedFingerprint = normalized
+		}
 	}
 	a.sendPhase(&pb.Request{Txn: commit, Generation: a.generation}, receive)
 }

@@ -43,7 +43,8 @@ type Options struct {
 	// CountWithheld adds writes that Execute has not received to the demand on the shard of key. count may be negative.
 	CountWithheld func(key []byte, count int)
 	// GetClusterTime affects only how soon locks and decisions are removed, and who goes first.
-	GetClusterTime func() ids.Timestamp
+	GetClusterTime    func() ids.Timestamp
+	GetClusterVersion func() ids.ClusterVersion
 	// CheckEnabled returns nil if the cluster's version allows transactions across partitions.
 	CheckEnabled func() *pb.Failure
 	// FindShard returns the shard that owns key, as far as the node knows.

@@ -48,10 +48,11 @@ func newTestNode(t require.TestingT) *testNode {
 	n.evaluator.SetClusterVersion(ids.MaxClusterVersion)
 	n.service = New(Options{
 		Runtime: n.scheduler.NewProcess("node"), Queues: budget.NewPool(64 << 20), Execute: n.executeRequests,
-		CountWithheld:  func([]byte, int) {},
-		CheckEnabled:   func() *pb.Failure { return nil },
-		FindShard:      func(key []byte) ids.ShardID { return ids.ShardID(key[0]) },
-		GetClusterTime: n.scheduler.Now, FindTable: func([]byte) *txntable.Applied { return n.table },
+		CountWithheld:     func([]byte, int) {},
+		GetClusterVersion: func() ids.ClusterVersion { return ids.MaxClusterVersion },
+		CheckEnabled:      func() *pb.Failure { return nil },
+		FindShard:         func(key []byte) ids.ShardID { return ids.ShardID(key[0]) },
+		GetClusterTime:    n.scheduler.Now, FindTable: func([]byte) *txntable.Applied { return n.table },
 	})
 	return n
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -33,8 +34,35 @@ func (e *Evaluator) evaluateDeleteRange(write *Write, response *pb.Response) err
 	err := e.evaluateIdempotent(write, response)
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		setRefusalOutcome(write.id.isInDoubt, response)
+	} else if response.Replayed {
+		response.ReplayedForWriteId, response.Id = write.id.sequence != 0 && response.Id == write.id.computeDigest(), 0
+		e.renewChainRow(write, response)
 	}
 	return err
+}
+
+// newDeleteRangeResult names the write in the stored response's Id, which every release overwrites at a replay.
+func newDeleteRangeResult(write *Write, response *pb.Response) result {
+	stored := &pb.Response{Id: write.id.computeDigest(), Outcome: response.Outcome, Version: response.Version, Remainder: response.Remainder}
+	detail, _ := stored.MarshalVT() // cannot fail
+	return result{detail: detail}
+}
+
+func (id *writeID) computeDigest() uint64 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %x %d", id.client.high, id.client.low, id.sequence))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// renewChainRow keeps a replayed part deleted only once, for as long as its caller repeats the chain for a shard that is down.
+func (e *Evaluator) renewChainRow(write *Write, response *pb.Response) {
+	if response.Remainder == nil && !write.request.DeleteRange.IsRemainder {
+		return
+	}
+	row := write.idempotency
+	stored := e.idempotency.get(row.hashedKey, &row.stored)
+	if expiry := e.getTTLBase(write).Add(write.getIdempotencyWindow()); expiry > stored.expiry {
+		e.putIdempotencyRow(row.hashedKey, record{version: e.assignVersion(), expiry: expiry, value: bytes.Clone(stored.value)})
+	}
 }
 
 func (e *Evaluator) deleteOwnedPart(write *Write, response *pb.Response) {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -318,7 +317,7 @@ func setRefusalOutcome(mayHaveApplied bool, response *pb.Response) {
 func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) error {
 	row := write.idempotency
 	if stored := e.idempotency.get(row.hashedKey, &row.stored).asOf(e.entry.LogTime); stored.isPresent() {
-		if !bytes.HasPrefix(stored.value, row.fingerprint) {
+		if !row.matchesFingerprint(stored.value) {
 			_, idempotencyKey := keys.DecodeIdempotencyKey(row.key)
 			response.Outcome = pb.Outcome_OUTCOME_REJECTED
 			response.Failure = &pb.Failure{
@@ -345,7 +344,7 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 	e.putIdempotencyRow(row.hashedKey, record{
 		version: e.assignVersion(),
 		expiry:  expiry,
-		value:   e.newIdempotencyResult(write, response, expiry).appendTo(row.fingerprint),
+		value:   e.newIdempotencyResult(write, response, expiry).appendTo(row.selectFingerprint(e.clusterVersion)),
 	})
 	return nil
 }

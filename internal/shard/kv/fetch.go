@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -59,7 +60,9 @@ type Write struct {
 type idempotencyRow struct {
 	hashedKey
 	fingerprint []byte
-	stored      record
+	// normalizedFingerprint is nil unless it differs from fingerprint.
+	normalizedFingerprint []byte
+	stored                record
 	// valueRow is nil unless the stored result or the expected conflict needs one.
 	valueRow *idempotencyRow
 }
@@ -211,12 +214,25 @@ func (m *mutation) readsRecord() bool {
 }
 
 func newIdempotencyRow(txn *pb.TxnRequest) *idempotencyRow {
-	fingerprint := slices.Clip(txn.Phase.GetFingerprint())
+	fingerprint, normalized := slices.Clip(txn.Phase.GetFingerprint()), slices.Clip(txn.Phase.GetNormalizedFingerprint())
 	if txn.Phase == nil {
-		fingerprint = txn.ComputeFingerprint()
+		fingerprint, normalized = txn.ComputeFingerprint(), txn.ComputeNormalizedFingerprint()
 	}
 	return &idempotencyRow{
 		hashedKey:   hashKey(keys.AppendIdempotencyKey(nil, keys.Partition(txn.Mutations[0].Key), txn.IdempotencyKey)),
-		fingerprint: fingerprint,
+		fingerprint: fingerprint, normalizedFingerprint: normalized,
 	}
+}
+
+// matchesFingerprint reports whether the same request has stored value. Earlier releases do not normalize.
+func (r *idempotencyRow) matchesFingerprint(value []byte) bool {
+	return bytes.HasPrefix(value, r.fingerprint) || len(r.normalizedFingerprint) > 0 && bytes.HasPrefix(value, r.normalizedFingerprint)
+}
+
+// selectFingerprint returns the one to store.
+func (r *idempotencyRow) selectFingerprint(version ids.ClusterVersion) []byte {
+	if len(r.normalizedFingerprint) > 0 && version.Allows(ids.FeatureNormalizedFingerprints) {
+		return r.normalizedFingerprint
+	}
+	return r.fingerprint
 }

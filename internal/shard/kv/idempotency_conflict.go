@@ -31,6 +31,9 @@ func getValueRowKey(conflict *pb.Record, checksum uint64) hashedKey {
 
 // newIdempotencyResult returns the result for a row that lasts until expiry, and writes its value row if it needs one.
 func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, expiry ids.Timestamp) result {
+	if write.request.DeleteRange != nil {
+		return newDeleteRangeResult(write, response)
+	}
 	valueBytes := len(response.Current.GetValue())
 	// The conflict of a phase may lie in another partition, which cannot hold the value row.
 	if valueBytes <= smallConflictBytes || write.phase != nil || e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) {

@@ -124,7 +124,7 @@ func (e *Evaluator) findConflictValue(write *Write, conflict *pb.Record) []byte 
 	if row := write.idempotency; row != nil {
 		value := e.idempotency.get(row.hashedKey, &row.stored).value
 		var first pb.Response
-		if !bytes.HasPrefix(value, row.fingerprint) || e.replayIdempotencyRow(write, value, &first) != nil || first.Current.GetVersion() != conflict.Version {
+		if !row.matchesFingerprint(value) || e.replayIdempotencyRow(write, value, &first) != nil || first.Current.GetVersion() != conflict.Version {
 			return nil
 		}
 		return first.Current.GetValue()
