@@ -1,18 +1,21 @@
 package objectstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"net/url"
-	"os"
+	"net/http"
+	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -22,10 +25,16 @@ const (
 	parallelPartCount = 2
 )
 
+// maxReopenCount bounds the consecutive requests for an object that end before their first byte.
+const maxReopenCount = 10
+
 type bucket struct {
 	client *minio.Client
 	// prefix is empty, or ends in a slash.
 	name, prefix string
+	// listedPrefix, once it is known, is prefix as the server's listings have it.
+	listedPrefix atomic.Pointer[string]
+	hasAnswered  atomic.Bool
 }
 
 // openBucket takes what follows "s3://". An error quotes no part of it that may be a secret.
@@ -41,66 +50,148 @@ func openBucket(path string) (Store, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
 	}
-	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("%w: AWS_ENDPOINT_URL must be http://HOST[:PORT] or https://HOST[:PORT]", ErrInvalidLocation)
-	}
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if os.Getenv("AWS_EC2_METADATA_DISABLED") != "true" {
-		providers = append(providers, &credentials.IAM{})
-	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-	})
+	client, err := getClient()
 	if err != nil {
-		return nil, fmt.Errorf("%w: AWS_ENDPOINT_URL: %w", ErrInvalidLocation, err)
+		return nil, err
 	}
 	return &bucket{client: client, name: name, prefix: prefix}, nil
 }
 
 func (b *bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
 
-func (b *bucket) wrapError(operation, name string, err error) error {
+// wrapError takes the context of the call.
+func (b *bucket) wrapError(ctx context.Context, operation, name string, err error) error {
 	if err == nil {
 		return nil
 	}
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
-	return &fs.PathError{Op: operation, Path: b.String() + "/" + name, Err: err}
+	return &fs.PathError{Op: operation, Path: b.String() + "/" + name, Err: cmp.Or(context.Cause(ctx), err)}
 }
 
 func (b *bucket) Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
-	var options minio.GetObjectOptions
-	if offset > 0 {
-		_ = options.SetRange(offset, 0) // cannot fail
+	reader := &objectReader{bucket: b, name: name, offset: offset}
+	reader.ctx, reader.finishCall = b.startCall(ctx)
+	if err := reader.requestRest(); err != nil {
+		defer reader.finishCall()
+		return nil, b.wrapError(reader.ctx, "open", name, err)
 	}
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
-	return body, b.wrapError("open", name, err)
+	return reader, nil
+}
+
+// objectReader continues on another connection if one breaks or stalls.
+type objectReader struct {
+	bucket     *bucket
+	ctx        context.Context
+	finishCall func()
+	name, etag string
+	offset     int64
+	// body has the next remainingBytes bytes. The count is negative if the server did not send it.
+	body           io.ReadCloser
+	remainingBytes int64
+}
+
+func (r *objectReader) requestRest() error {
+	var options minio.GetObjectOptions
+	if r.offset > 0 {
+		_ = options.SetRange(r.offset, 0) // cannot fail
+	}
+	if r.etag != "" {
+		_ = options.SetMatchETag(r.etag) // cannot fail
+	}
+	body, info, _, err := minio.Core{Client: r.bucket.client}.GetObject(r.ctx, r.bucket.name, r.bucket.prefix+r.name, options)
+	if err == nil {
+		r.body, r.etag, r.remainingBytes = body, info.ETag, info.Size
+	}
+	return err
+}
+
+func (r *objectReader) Read(buffer []byte) (int, error) {
+	for reopenCount := 0; ; reopenCount++ {
+		byteCount, err := r.body.Read(buffer)
+		r.offset, r.remainingBytes = r.offset+int64(byteCount), r.remainingBytes-int64(byteCount)
+		switch {
+		case errors.Is(err, io.EOF), r.remainingBytes == 0:
+			return byteCount, io.EOF
+		case err == nil, byteCount > 0: // The body repeats its error.
+			return byteCount, nil
+		case r.ctx.Err() == nil && reopenCount < maxReopenCount:
+			r.body.Close()
+			err = r.requestRest()
+		}
+		if err != nil {
+			return 0, r.bucket.wrapError(r.ctx, "read", r.name, err)
+		}
+	}
+}
+
+func (r *objectReader) Close() error {
+	defer r.finishCall()
+	return r.body.Close()
 }
 
 func (b *bucket) Stat(ctx context.Context, name string) (Info, error) {
+	ctx, finish := b.startCall(ctx)
+	defer finish()
 	info, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
-	return Info{ByteCount: info.Size, ModifiedAt: info.LastModified}, b.wrapError("stat", name, err)
+	return Info{ByteCount: info.Size, ModifiedAt: info.LastModified}, b.wrapError(ctx, "stat", name, err)
 }
 
 func (b *bucket) Put(ctx context.Context, name string, content io.Reader, byteCount int64) error {
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, byteCount, minio.PutObjectOptions{
-		PartSize: partBytes, NumThreads: parallelPartCount, ConcurrentStreamParts: byteCount < 0,
-	})
-	return b.wrapError("write", name, err)
+	return b.putObject(ctx, name, content, byteCount, minio.PutObjectOptions{})
+}
+
+func (b *bucket) putObject(ctx context.Context, name string, content io.Reader, byteCount int64, options minio.PutObjectOptions) error {
+	ctx, finish := b.startCall(ctx)
+	defer finish()
+	options.PartSize, options.NumThreads, options.ConcurrentStreamParts = partBytes, parallelPartCount, byteCount < 0
+	options.SendContentMd5 = true // Object Lock requires a checksum.
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, byteCount, options)
+	return b.wrapError(ctx, "write", name, err)
+}
+
+func (b *bucket) createObject(ctx context.Context, name string, data []byte) error {
+	options := minio.PutObjectOptions{DisableMultipart: true}
+	options.SetMatchETagExcept("*")
+	err := b.putObject(ctx, name, bytes.NewReader(data), int64(len(data)), options)
+	switch response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode {
+	case http.StatusPreconditionFailed, http.StatusConflict:
+		return &fs.PathError{Op: "create", Path: b.String() + "/" + name, Err: fs.ErrExist}
+	case http.StatusNotImplemented:
+		return WriteObject(ctx, b, name, data)
+	}
+	return err
 }
 
 func (b *bucket) List(ctx context.Context, directory, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		options := minio.ListObjectsOptions{Prefix: b.prefix + directory}
+		prefix, err := b.findListedPrefix(ctx)
+		if err != nil {
+			yield("", err)
+			return
+		}
+		if !s3utils.IsS3ExpressBucket(b.name) {
+			b.listPrefix(ctx, prefix, directory, after)(yield)
+			return
+		}
+		// A directory bucket lists in no order, and only from the start.
+		names, err := collectNames(b.listPrefix(ctx, prefix, directory, ""))
+		yieldSortedNames(names, err, after, yield)
+	}
+}
+
+func (b *bucket) listPrefix(ctx context.Context, prefix, directory, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		ctx, finish := b.startCall(ctx)
+		defer finish()
+		options := minio.ListObjectsOptions{Prefix: prefix + directory}
 		if after != "" {
 			options.StartAfter = options.Prefix + after
 		}
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 			if object.Err != nil {
-				yield("", b.wrapError("list", directory, object.Err))
+				yield("", b.wrapError(ctx, "list", directory, object.Err))
 				return
 			}
 			// Consoles mark a directory with an object of its own name.
@@ -109,11 +200,64 @@ func (b *bucket) List(ctx context.Context, directory, after string) iter.Seq2[st
 			}
 		}
 		if ctx.Err() != nil { // The library ends the list without an error.
-			yield("", ctx.Err())
+			yield("", b.wrapError(ctx, "list", directory, ctx.Err()))
 		}
 	}
 }
 
+// findListedPrefix exists because some servers remove "//", "." and ".." from the key of an object, but not from the prefix of a listing.
+// On others, the cleaned prefix is another location. So it is used only if one of its objects also exists under this prefix.
+func (b *bucket) findListedPrefix(ctx context.Context) (string, error) {
+	cleaned := strings.TrimLeft(path.Clean("/"+b.prefix)+"/", "/")
+	if known := b.listedPrefix.Load(); known != nil {
+		return *known, nil
+	} else if cleaned == b.prefix {
+		return cleaned, nil
+	}
+	for _, candidate := range []string{b.prefix, cleaned} {
+		for name, err := range b.listPrefix(ctx, candidate, "", "") {
+			if err == nil && strings.HasSuffix(name, "/") {
+				continue
+			} else if err == nil {
+				_, err = b.Stat(ctx, name)
+			}
+			if err == nil {
+				b.listedPrefix.Store(&candidate)
+			}
+			if !errors.Is(err, fs.ErrNotExist) {
+				return candidate, err
+			}
+		}
+	}
+	return b.prefix, nil
+}
+
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return b.wrapError("delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	ctx, finish := b.startCall(ctx)
+	defer finish()
+	return b.wrapError(ctx, "delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+}
+
+// deleteObjects sends 1,000 names in each request. They are in its body, where no server cleans them.
+func (b *bucket) deleteObjects(ctx context.Context, names []string) error {
+	prefix, err := b.findListedPrefix(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, finish := b.startCall(ctx)
+	defer finish()
+	objects := make([]minio.ObjectInfo, len(names))
+	for index, name := range names {
+		objects[index].Key = prefix + name
+	}
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+	if err != nil {
+		return b.wrapError(ctx, "delete", names[0], err)
+	}
+	for result := range results {
+		if result.Err != nil && minio.ToErrorResponse(result.Err).Code != minio.NoSuchKey {
+			return b.wrapError(ctx, "delete", strings.TrimPrefix(result.ObjectName, prefix), result.Err)
+		}
+	}
+	return b.wrapError(ctx, "delete", names[0], ctx.Err())
 }

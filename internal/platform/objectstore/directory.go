@@ -5,17 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 // TemporarySuffix ends the name of a file that a Put is writing, or that a killed process has left. The name starts with the object's.
@@ -33,8 +29,62 @@ type Directory string
 
 func (d Directory) String() string { return string(d) }
 
-func callInRoot[T any](d Directory, call func(*os.Root) (T, error)) (result T, err error) {
-	root, err := os.OpenRoot(string(d))
+// Open implements Store.
+func (d Directory) Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	return markedDirectory{Directory: d}.Open(ctx, name, offset)
+}
+
+// Stat implements Store.
+func (d Directory) Stat(ctx context.Context, name string) (Info, error) {
+	return markedDirectory{Directory: d}.Stat(ctx, name)
+}
+
+// Put implements Store.
+func (d Directory) Put(ctx context.Context, name string, content io.Reader, byteCount int64) error {
+	return markedDirectory{Directory: d}.Put(ctx, name, content, byteCount)
+}
+
+// List implements Store.
+func (d Directory) List(ctx context.Context, directory, after string) iter.Seq2[string, error] {
+	return markedDirectory{Directory: d}.List(ctx, directory, after)
+}
+
+// Delete implements Store.
+func (d Directory) Delete(ctx context.Context, name string) error {
+	return markedDirectory{Directory: d}.Delete(ctx, name)
+}
+
+// RequireMarker returns store, but makes each call on a Directory fail unless it holds the object marker.
+// A call looks for it through the handle that it then uses, so none reaches the mount point of an unmounted volume.
+func RequireMarker(store Store, marker string) Store {
+	if directory, isDirectory := store.(Directory); isDirectory {
+		return markedDirectory{directory, marker}
+	}
+	return store
+}
+
+type markedDirectory struct {
+	Directory
+	// marker may be empty.
+	marker string
+}
+
+func (d markedDirectory) openRoot() (*os.Root, error) {
+	root, err := os.OpenRoot(string(d.Directory))
+	if d.marker == "" {
+		return root, err
+	} else if err == nil {
+		if _, err = root.Stat(d.marker); err == nil {
+			return root, nil
+		}
+		root.Close()
+	}
+	// It must not wrap fs.ErrNotExist, which would say that the caller's object is absent.
+	return nil, fmt.Errorf("cannot find %s in %s, whose volume may not be mounted: %s", d.marker, d, err.Error())
+}
+
+func callInRoot[T any](d markedDirectory, call func(*os.Root) (T, error)) (result T, err error) {
+	root, err := d.openRoot()
 	if err != nil {
 		return result, err
 	}
@@ -42,9 +92,8 @@ func callInRoot[T any](d Directory, call func(*os.Root) (T, error)) (result T, e
 	return call(root)
 }
 
-// Open implements Store.
-func (d Directory) Open(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
-	file, err := os.OpenInRoot(string(d), name)
+func (d markedDirectory) Open(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
+	file, err := callInRoot(d, func(root *os.Root) (*os.File, error) { return root.Open(name) })
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +103,7 @@ func (d Directory) Open(_ context.Context, name string, offset int64) (io.ReadCl
 	return file, nil
 }
 
-// Stat implements Store.
-func (d Directory) Stat(_ context.Context, name string) (Info, error) {
+func (d markedDirectory) Stat(_ context.Context, name string) (Info, error) {
 	info, err := callInRoot(d, func(root *os.Root) (fs.FileInfo, error) { return root.Stat(name) })
 	if err != nil {
 		return Info{}, err
@@ -63,14 +111,13 @@ func (d Directory) Stat(_ context.Context, name string) (Info, error) {
 	return Info{ByteCount: info.Size(), ModifiedAt: info.ModTime()}, nil
 }
 
-// Put implements Store.
-func (d Directory) Put(ctx context.Context, name string, content io.Reader, byteCount int64) error {
-	root, err := os.OpenRoot(string(d))
+func (d markedDirectory) Put(ctx context.Context, name string, content io.Reader, byteCount int64) error {
+	root, err := d.openRoot()
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	if err := d.createDirectory(root, path.Dir(name)); err != nil {
+	if err := createDirectory(root, path.Dir(name)); err != nil {
 		return err
 	}
 	temporaryName := name + "." + rand.Text() + TemporarySuffix
@@ -92,58 +139,63 @@ func (d Directory) Put(ctx context.Context, name string, content io.Reader, byte
 		_ = root.Remove(temporaryName) // A leftover only takes space.
 		return err
 	}
-	return d.syncParent(name)
+	return syncParent(root, name)
 }
 
-func (d Directory) createDirectory(root *os.Root, name string) error {
+func createDirectory(root *os.Root, name string) error {
 	if _, err := root.Stat(name); name == "." || !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := d.createDirectory(root, path.Dir(name)); err != nil {
+	if err := createDirectory(root, path.Dir(name)); err != nil {
 		return err
 	}
 	if err := root.MkdirAll(name, directoryMode); err != nil {
 		return err
 	}
-	return d.syncParent(name)
+	return syncParent(root, name)
 }
 
-func (d Directory) syncParent(name string) error {
-	return diskio.SyncDirectory(vfs.Default, filepath.Join(string(d), path.Dir(name)))
+func syncParent(root *os.Root, name string) error {
+	parent, err := root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// List implements Store.
-func (d Directory) List(_ context.Context, directory, after string) iter.Seq2[string, error] {
+func (d markedDirectory) List(_ context.Context, directory, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		entries, err := os.ReadDir(filepath.Join(string(d), directory))
-		if errors.Is(err, fs.ErrNotExist) {
-			_, err = os.Stat(string(d))
-		}
-		if err != nil {
-			yield("", err)
-			return
-		}
-		var names []string
-		for _, entry := range entries {
-			name := entry.Name()
-			if entry.IsDir() {
-				name += "/"
-			}
-			if name > after {
-				names = append(names, name)
-			}
-		}
-		slices.Sort(names)
-		for _, name := range names {
-			if !yield(name, nil) {
-				return
-			}
-		}
+		names, err := callInRoot(d, func(root *os.Root) ([]string, error) { return readNames(root, directory) })
+		yieldSortedNames(names, err, after, yield)
 	}
 }
 
-// Delete implements Store.
-func (d Directory) Delete(_ context.Context, name string) error {
+// readNames opens directory by its path, because the ReadDir of a file from root would stat every entry.
+func readNames(root *os.Root, directory string) (names []string, _ error) {
+	expected, err := root.Stat(path.Clean(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(filepath.Join(root.Name(), directory))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if actual, err := file.Stat(); err != nil || !os.SameFile(expected, actual) {
+		return nil, cmp.Or(err, fmt.Errorf("%s was replaced during its listing", file.Name()))
+	}
+	entries, err := file.ReadDir(-1)
+	for _, entry := range entries {
+		if names = append(names, entry.Name()); entry.IsDir() {
+			names[len(names)-1] += "/"
+		}
+	}
+	return names, err
+}
+
+func (d markedDirectory) Delete(_ context.Context, name string) error {
 	_, err := callInRoot(d, func(root *os.Root) (struct{}, error) { return struct{}{}, root.Remove(name) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

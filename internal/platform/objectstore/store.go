@@ -11,8 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -73,6 +75,38 @@ func WriteObject(ctx context.Context, store Store, name string, data []byte) err
 	return store.Put(ctx, name, bytes.NewReader(data), int64(len(data)))
 }
 
+// CreateObject is WriteObject, but fails with fs.ErrExist if the object exists with other content.
+// That is atomic on a server with conditional writes. Other stores need a lock.
+func CreateObject(ctx context.Context, store Store, name string, data []byte) error {
+	_, err := store.Stat(ctx, name)
+	if b, isBucket := store.(*bucket); err == nil {
+		err = &fs.PathError{Op: "create", Path: store.String() + "/" + name, Err: fs.ErrExist}
+	} else if errors.Is(err, fs.ErrNotExist) && isBucket {
+		err = b.createObject(ctx, name, data)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = WriteObject(ctx, store, name, data)
+	}
+	if errors.Is(err, fs.ErrExist) { // A repeated request may have found its own object.
+		if existing, readErr := ReadObject(ctx, store, name); readErr == nil && bytes.Equal(existing, data) {
+			return nil
+		}
+	}
+	return err
+}
+
+// DeleteObjects is Store.Delete for each of names, in as few requests as the store allows.
+func DeleteObjects(ctx context.Context, store Store, names []string) error {
+	if b, isBucket := store.(*bucket); isBucket && len(names) > 1 {
+		return b.deleteObjects(ctx, names)
+	}
+	for _, name := range names {
+		if err := cmp.Or(ctx.Err(), store.Delete(ctx, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // StreamObject is Store.Put for the output of write. It returns once ctx ends, even if a file system hangs.
 func StreamObject(ctx context.Context, store Store, name string, write func(io.Writer) error) error {
 	reader, writer := io.Pipe()
@@ -98,12 +132,31 @@ func StreamObject(ctx context.Context, store Store, name string, write func(io.W
 }
 
 // ListNames collects Store.List.
-func ListNames(ctx context.Context, store Store, directory, after string) (names []string, err error) {
-	for name, err := range store.List(ctx, directory, after) {
+func ListNames(ctx context.Context, store Store, directory, after string) ([]string, error) {
+	return collectNames(store.List(ctx, directory, after))
+}
+
+func collectNames(listing iter.Seq2[string, error]) (names []string, _ error) {
+	for name, err := range listing {
 		if err != nil {
 			return nil, err
 		}
 		names = append(names, name)
 	}
 	return names, nil
+}
+
+// yieldSortedNames is Store.List for a store that has returned all names, in any order, or err.
+func yieldSortedNames(names []string, err error, after string, yield func(string, error) bool) {
+	if err != nil {
+		yield("", err)
+		return
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	slices.Sort(names)
+	for _, name := range names {
+		if !yield(name, nil) {
+			return
+		}
+	}
 }

@@ -123,3 +123,19 @@ func TestInvalidLocationIsRefusedWithoutItsSecret(t *testing.T) {
 		require.NotContains(t, err.Error(), "hidden")
 	}
 }
+
+func TestMarkedDirectoryRefusesEmptyMountPoint(t *testing.T) {
+	ctx, mountPoint := t.Context(), t.TempDir()
+	store := objectstore.RequireMarker(objectstore.Directory(mountPoint), "header")
+	_, statErr := store.Stat(ctx, "log/1")
+	_, readErr := objectstore.ReadObject(ctx, store, "log/1")
+	_, listErr := objectstore.ListNames(ctx, store, "log/", "")
+	for _, err := range []error{objectstore.WriteObject(ctx, store, "log/1", nil), store.Delete(ctx, "log/1"), statErr, readErr, listErr} {
+		require.ErrorContains(t, err, "may not be mounted")
+		require.NotErrorIs(t, err, fs.ErrNotExist)
+	}
+	require.NoDirExists(t, filepath.Join(mountPoint, "log"))
+
+	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "header"), nil, 0o600))
+	require.NoError(t, objectstore.WriteObject(ctx, store, "log/1", nil))
+}
