@@ -183,7 +183,16 @@ func (s *Server) Shutdown(ctx context.Context) {
 		s.stop()
 		s.grpc.Stop()
 	})()
-	s.grpc.GracefulStop()
+	// GracefulStop waits for every handler, even after Stop, and a call of a hung file system never returns.
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		s.grpc.GracefulStop()
+	}()
+	select {
+	case <-stopped:
+	case <-ctx.Done():
+	}
 	s.tasks.Wait()
 }
 
