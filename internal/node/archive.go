@@ -26,6 +26,20 @@ func (n *Node) newArchiver(clusterID string) *archiver.Archiver {
 // GetArchiveStatus returns nil unless an archive runs.
 func (n *Node) GetArchiveStatus() *pb.NodeArchiveStatus { return n.archiver.GetStatus() }
 
+// countUnarchivedLogs includes the replicas that are stopping, whose logs are about to be retained.
+func (n *Node) countUnarchivedLogs() uint32 {
+	if !n.directory.GetArchive().IsRunning() {
+		return 0
+	}
+	countChanging := func() int {
+		n.replicas.mu.Lock()
+		defer n.replicas.mu.Unlock()
+		return len(n.replicas.changing)
+	}
+	earlierCount, logCount := countChanging(), n.archiver.CountUnarchivedLogs()
+	return uint32(logCount + max(earlierCount, countChanging()))
+}
+
 // GetHybridTime returns the time that a response carries, or zero.
 func (n *Node) GetHybridTime() ids.Timestamp { return n.shared.Peers.GetHybridTime() }
 
@@ -66,6 +80,7 @@ func (h archiverHost) ReadLog(group ids.ShardID, visit func(archiver.Log)) {
 					Shard: applied.Shard, Position: applied.Archive, Through: applied.GetLastEffectiveIndex(),
 					Cutover:  archive.Cutover{Children: applied.ListChildren(), ChildIndex: applied.GetChildIndex()},
 					IsLeader: isLeader, IsFinal: applied.IsFrozen(), Entries: entries,
+					IsHalfRestored: kv.CheckRestored(applied.Txns, applied.Shard.Range()) != nil,
 				})
 			})
 		})

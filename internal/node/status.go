@@ -95,7 +95,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 			load.FrozenReplicaCount++
 		}
 	}
-	load.DamagedReplicaCount = n.replicas.damagedCount.Load()
+	load.DamagedReplicaCount, load.UnarchivedLogCount = n.replicas.damagedCount.Load(), n.countUnarchivedLogs()
 	if failure := n.dialBackFailure.Load(); failure == nil {
 		// A pending repair would start at the first report of an empty node.
 		load.Unreachable = n.options.AwaitsDialBack && load.ReplicaCount == 0

@@ -205,8 +205,10 @@ type NodeLoad struct {
 	UnavailableReplicaShardIds []uint64 `protobuf:"varint,23,rep,packed,name=unavailable_replica_shard_ids,json=unavailableReplicaShardIds,proto3" json:"unavailable_replica_shard_ids,omitempty"`
 	// Why the node takes no leadership: it is slow or unreachable, or its disk is full. Empty otherwise.
 	UnhealthyReason string `protobuf:"bytes,20,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Logs of present and former replicas that the archive may still need. A new voter starts from a snapshot, and lacks them.
+	UnarchivedLogCount uint32 `protobuf:"varint,240,opt,name=unarchived_log_count,json=unarchivedLogCount,proto3" json:"unarchived_log_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -363,6 +365,13 @@ func (x *NodeLoad) GetUnhealthyReason() string {
 		return x.UnhealthyReason
 	}
 	return ""
+}
+
+func (x *NodeLoad) GetUnarchivedLogCount() uint32 {
+	if x != nil {
+		return x.UnarchivedLogCount
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -2744,7 +2753,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xb4\x06\n" +
+	"\rSTATE_REMOVED\x10\x03\"\xe7\x06\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -2765,7 +2774,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x14frozen_replica_count\x18\x15 \x01(\rR\x12frozenReplicaCount\x122\n" +
 	"\x15damaged_replica_count\x18\x16 \x01(\rR\x13damagedReplicaCount\x12A\n" +
 	"\x1dunavailable_replica_shard_ids\x18\x17 \x03(\x04R\x1aunavailableReplicaShardIds\x12)\n" +
-	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"\x9b\x01\n" +
+	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\x121\n" +
+	"\x14unarchived_log_count\x18\xf0\x01 \x01(\rR\x12unarchivedLogCount\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x12\n" +

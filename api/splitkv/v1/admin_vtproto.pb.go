@@ -67,6 +67,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.FrozenReplicaCount = m.FrozenReplicaCount
 	r.DamagedReplicaCount = m.DamagedReplicaCount
 	r.UnhealthyReason = m.UnhealthyReason
+	r.UnarchivedLogCount = m.UnarchivedLogCount
 	if rhs := m.UnavailableReplicaShardIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1034,6 +1035,9 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UnarchivedLogCount != that.UnarchivedLogCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2320,6 +2324,13 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnarchivedLogCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedLogCount))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.UnavailableReplicaShardIds) > 0 {
 		var pksize2 int
@@ -4712,6 +4723,9 @@ func (m *NodeLoad) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.UnarchivedLogCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnarchivedLogCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6129,6 +6143,25 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableReplicaShardIds", wireType)
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedLogCount", wireType)
+			}
+			m.UnarchivedLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnarchivedLogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -11636,6 +11669,25 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableReplicaShardIds", wireType)
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedLogCount", wireType)
+			}
+			m.UnarchivedLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnarchivedLogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

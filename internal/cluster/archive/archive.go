@@ -59,7 +59,7 @@ func Open(ctx context.Context, store objectstore.Store) (*Archive, error) {
 	} else if err != nil {
 		return nil, newCorruptionError(HeaderName, err)
 	}
-	return &Archive{Store: store, ClusterID: decoded.ClusterID}, nil
+	return &Archive{Store: objectstore.RequireMarker(store, HeaderName), ClusterID: decoded.ClusterID}, nil
 }
 
 func newCorruptionError(name string, cause any) error {

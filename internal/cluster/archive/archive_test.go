@@ -9,6 +9,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/platform/objectstore/objectstoretest"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -38,7 +39,7 @@ func TestChainsAndRetentionSpanDirectories(t *testing.T) {
 			require.Equal(t, Chain{[]SegmentName{first, covering, overlapping}, 5 * unit, 5, &afterGap}, listChain(0, math.MaxInt64))
 			require.Equal(t, Chain{[]SegmentName{covering}, 4 * unit, 4, nil}, listChain(1, 3))
 
-			require.NoError(t, archive.WriteBase(ctx, &Base{BaseName: BaseName{Time: 5, Shard: 2, Index: 4*unit + 1}, Pieces: []piece.Descriptor{{}}}))
+			writeBase(t, archive, BaseName{Time: 5, Shard: 2, Index: 4*unit + 1}, keys.Range{})
 			require.NoError(t, archive.DeleteExpired(ctx, runtime, 100))
 			require.Equal(t, &overlapping, listChain(0, math.MaxInt64).AfterGap)
 			require.Equal(t, []SegmentName{afterGap}, listChain(6, math.MaxInt64).Segments, "the log after the last base stays")
@@ -49,10 +50,39 @@ func TestChainsAndRetentionSpanDirectories(t *testing.T) {
 	}
 }
 
+func writeBase(t *testing.T, archive *Archive, name BaseName, span keys.Range) {
+	require.NoError(t, objectstore.WriteObject(t.Context(), archive.Store, name.NamePiece(0), nil))
+	require.NoError(t, archive.WriteBase(t.Context(), &Base{BaseName: name, Pieces: []piece.Descriptor{{File: name.NamePiece(0), Start: span.Start, End: span.End}}}))
+}
+
+func TestRetentionDeletesNothingWhileKeysLackBase(t *testing.T) {
+	runtime, store := env.NewSystem(), &objectstoretest.MemoryStore{}
+	defer runtime.Close()
+	archive, horizon := &Archive{Store: store}, ids.Timestamp(0).Add(2*MaxBaseDuration)
+	unfinished := BaseName{Time: 1, Shard: 3, Index: 1}
+	for _, name := range []string{SegmentName{Shard: 3, After: 1, Through: 2, Time: 2}.String(), unfinished.NamePiece(0)} {
+		require.NoError(t, objectstore.WriteObject(t.Context(), store, name, nil))
+	}
+	writeBase(t, archive, BaseName{Time: 9, Shard: 2, Index: 1}, keys.Range{End: []byte("m")})
+	expected := store.ListObjects("")
+	require.ErrorIs(t, archive.DeleteExpired(t.Context(), runtime, horizon), ErrNoBase)
+	require.Equal(t, expected, store.ListObjects(""))
+
+	writeBase(t, archive, unfinished, keys.Range{Start: []byte("m")})
+	require.NoError(t, archive.DeleteExpired(t.Context(), runtime, horizon))
+	require.Subset(t, store.ListObjects(""), expected)
+}
+
+func TestBaseWithLostPieceIsNotCompleted(t *testing.T) {
+	store := &objectstoretest.MemoryStore{}
+	require.ErrorIs(t, (&Archive{Store: store}).WriteBase(t.Context(), &Base{Pieces: []piece.Descriptor{{File: "lost"}}}), ErrPieceLost)
+	require.Empty(t, store.ListObjects(""))
+}
+
 func TestSegmentOfOtherClusterOrNameIsCorrupt(t *testing.T) {
 	store := &objectstoretest.MemoryStore{}
 	archive := &Archive{store, "cluster"}
-	name, _, err := archive.WriteSegment(t.Context(), 2, []*raftpb.Entry{{Index: new(uint64(8))}}, Cutover{})
+	name, _, err := archive.WriteSegment(t.Context(), 2, 0, []*raftpb.Entry{{Index: new(uint64(8))}}, Cutover{})
 	require.NoError(t, err)
 	data, err := archive.readChecksummed(t.Context(), name.String())
 	require.NoError(t, err)

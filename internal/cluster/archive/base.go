@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
@@ -59,11 +61,30 @@ func (b *Base) GetRange() keys.Range {
 	return keys.Range{Start: b.Pieces[0].Start, End: b.Pieces[len(b.Pieces)-1].End}
 }
 
-// WriteBase completes a base whose pieces have been written.
+// ErrPieceLost means that the store has lost a piece since its upload.
+var ErrPieceLost = errors.New("a piece of the base has disappeared")
+
+// WriteBase completes a base whose pieces have been written. After any error but ErrPieceLost, it may yet do so.
 func (a *Archive) WriteBase(ctx context.Context, base *Base) error {
+	for _, written := range base.Pieces {
+		if _, err := a.Store.Stat(ctx, written.File); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s", ErrPieceLost, written.File)
+		} else if err != nil {
+			return err
+		}
+	}
 	base.ClusterID = a.ClusterID
 	data, _ := json.Marshal(base) // cannot fail
 	return a.writeChecksummed(ctx, base.String(), data)
+}
+
+// DeleteBase deletes a base that cannot be completed, and the piece whose upload may have failed.
+func (a *Archive) DeleteBase(ctx context.Context, base *Base) error {
+	var names []string
+	for number := range len(base.Pieces) + 1 {
+		names = append(names, base.NamePiece(number))
+	}
+	return objectstore.DeleteObjects(ctx, a.Store, names)
 }
 
 func (a *Archive) decodeBase(name BaseName, data []byte) (*Base, error) {

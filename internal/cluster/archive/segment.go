@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 const (
@@ -51,6 +52,25 @@ func parseSegmentName(shard ids.ShardID, directory, file string) (name SegmentNa
 type Segment struct {
 	Commands []statemachine.Command
 	Cutover
+
+	after ids.Index
+	// checksums begin with that of the entry at after.
+	checksums []uint32
+}
+
+// GetChecksum returns the checksum of the entry at index, which may be the one before the first. Two histories of a shard
+// differ in it, since each entry with data has a timestamp. It is zero if unknown, and for an entry without data.
+func (s *Segment) GetChecksum(index ids.Index) uint32 {
+	if index < s.after || index-s.after >= ids.Index(len(s.checksums)) {
+		return 0
+	}
+	return s.checksums[index-s.after]
+}
+
+// Contradicts reports whether the segment is from another history than an entry at index with checksum, which may be zero.
+func (s *Segment) Contradicts(index ids.Index, checksum uint32) bool {
+	own := s.GetChecksum(index)
+	return own != 0 && checksum != 0 && own != checksum
 }
 
 // Cutover says where a shard's keys continue after its last entry. It is zero for any other entry.
@@ -60,13 +80,14 @@ type Cutover struct {
 	ChildIndex ids.Index
 }
 
-// WriteSegment uploads at least one committed entry. cutover describes the last.
+// WriteSegment uploads at least one committed entry. cutover describes the last, and afterChecksum, unless it is zero, the one before the first.
 func (a *Archive) WriteSegment(
-	ctx context.Context, shard ids.ShardID, entries []*raftpb.Entry, cutover Cutover,
+	ctx context.Context, shard ids.ShardID, afterChecksum uint32, entries []*raftpb.Entry, cutover Cutover,
 ) (name SegmentName, byteCount int, err error) {
 	name = SegmentName{Shard: shard, After: ids.Index(entries[0].GetIndex() - 1), Through: ids.Index(entries[len(entries)-1].GetIndex())}
 	segment := &statepb.ArchiveSegment{
 		ClusterId: a.ClusterID, ShardId: uint64(shard), AfterIndex: uint64(name.After), Children: cutover.Children, ChildIndex: uint64(cutover.ChildIndex),
+		AfterChecksum: afterChecksum,
 	}
 	for _, entry := range entries {
 		command, err := statemachine.DecodeCommand(entry)
@@ -102,7 +123,9 @@ func (a *Archive) decodeSegment(name SegmentName, data []byte) (*Segment, error)
 			len(stored.Entries), stored.AfterIndex, stored.ShardId, stored.ClusterId))
 	}
 	segment := &Segment{Cutover: Cutover{stored.Children, ids.Index(stored.ChildIndex)}, Commands: make([]statemachine.Command, len(stored.Entries))}
+	segment.after, segment.checksums = name.After, []uint32{stored.AfterChecksum}
 	for position, entry := range stored.Entries {
+		segment.checksums = append(segment.checksums, raftlog.ComputeEntryChecksum(entry.Data))
 		logged := &raftpb.Entry{Term: &entry.Term, Index: new(stored.AfterIndex + uint64(position) + 1), Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data}
 		var err error
 		if segment.Commands[position], err = statemachine.DecodeCommand(logged); err != nil {

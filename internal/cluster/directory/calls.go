@@ -151,6 +151,8 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 		return newRefusal(codes.FailedPrecondition, "node %d was removed; empty its data directory to join under a new ID", id)
 	case state == pb.Node_STATE_REMOVED && status.Live && replicaCount > 0:
 		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
+	case state == pb.Node_STATE_REMOVED && status.Load.UnarchivedLogCount > 0:
+		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d logs that the archive lacks; drain it first", id, status.Load.UnarchivedLogCount)
 	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < voterCount:
 		return newRefusal(codes.FailedPrecondition,
 			"draining node %d would leave %d active nodes, and shards need %d; add a node first",

@@ -5,7 +5,7 @@
 // leader has, after a split or a move, are uploaded by whichever node still has them. Leaders also write the bases.
 //
 // No request waits for any of this. While the store fails, the log is held up to the node's limits. What is lost
-// beyond those is a gap, after which the shard gets a new base.
+// beyond those, or by the store, is a gap, after which the shard gets a new base.
 package archiver
 
 import (
@@ -38,8 +38,9 @@ const (
 	uploadInterval = 2 * time.Second
 	// maxUploadCount shards use the store at once.
 	maxUploadCount = 16
-	// uploadTimeout bounds one step of a shard, so that a silent connection is replaced.
-	uploadTimeout = 30 * time.Second
+	// A step that runs for slowStepTimeout is an error in the status. It goes on, because only the store can tell a
+	// slow link from a stalled connection, and a call of a file system cannot be interrupted.
+	slowStepTimeout = 30 * time.Second
 	// A failure stays in the status for errorLifetime, and one is logged in each errorLogInterval.
 	errorLifetime, errorLogInterval = 5 * uploadInterval, time.Minute
 )
@@ -54,8 +55,12 @@ type Log struct {
 	Cutover archive.Cutover
 	// IsFinal means that this log will not grow.
 	IsLeader, IsFinal bool
-	Entries           interface {
+	// IsHalfRestored means that a restore has cleared keys of the shard, and not released them. No such state can be restored.
+	IsHalfRestored bool
+	Entries        interface {
 		FirstIndex() (uint64, error)
+		Term(index uint64) (uint64, error)
+		GetEntryChecksum(ids.EntryID) (uint32, error)
 		Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	}
 }
@@ -117,14 +122,24 @@ type session struct {
 	headerCheck, base, retention schedule
 	// cancelRevokedBase is nil unless a base holds a snapshot.
 	cancelRevokedBase func()
-	uploadCount       int
-	waitingUploads    []func()
+	// finishFailedBase, if set, completes or deletes the last base. No other starts before it has succeeded.
+	finishFailedBase func(context.Context) error
+	uploadCount      int
+	waitingUploads   []func()
+	// slowUntil is shortly after the last tick at which a step had run for longer than uploadInterval.
+	slowUntil time.Duration
+	// openTime is the end of the store's last outage.
+	openTime time.Duration
+	// stopError is set, and ctx canceled, once a leader has found another history in the archive.
+	stopError error
 }
 
 // schedule is the state of a task that repeats.
 type schedule struct {
 	isRunning bool
 	nextTime  time.Duration
+	// startTime is zero unless the task uses the store.
+	startTime time.Duration
 }
 
 func (s *schedule) isDue(now time.Duration) bool { return !s.isRunning && now >= s.nextTime }
@@ -136,8 +151,8 @@ type shardTask struct {
 	log       Log
 	wasLeader bool
 	// finishedBase is the last that this node has written.
-	finishedBase archive.BaseName
-	nextBaseTime time.Duration
+	finishedBase                 archive.BaseName
+	nextBaseTime, baseRetryDelay time.Duration
 	// uploader is a copy while a step runs.
 	uploader uploader
 }
@@ -179,16 +194,29 @@ func (a *Archiver) Tick() {
 			s.shards[id] = &shardTask{group: id}
 		}
 		task, isLeader := s.shards[id], a.Host.IsLeader(id)
+		if a.checkDurationLocked(&task.schedule, now) > uploadInterval {
+			s.slowUntil = now + takeoverTimeout
+		}
 		if task.isDue(now) || !task.isRunning && isLeader != task.wasLeader {
 			task.nextTime, task.wasLeader = now+uploadInterval-TickInterval/2, isLeader
 			a.Host.ReadLog(id, func(log Log) { a.receiveLog(s, task, log) })
 		}
 	}
-	if config.IsRunning() {
+	if config.IsRunning() && s.stopError == nil {
+		a.checkDurationLocked(&s.headerCheck, now)
 		a.checkHeaderLocked(s)
 		a.startBaseLocked(s)
 		a.startRetentionLocked(s)
 	}
+}
+
+// checkDurationLocked returns for how long task has been using the store.
+func (a *Archiver) checkDurationLocked(task *schedule, now time.Duration) time.Duration {
+	duration := now - cmp.Or(task.startTime, now)
+	if duration > slowStepTimeout {
+		a.recordErrorLocked(fmt.Errorf("the archive's store is slow or hangs: a step has not finished in %v", duration.Round(time.Second)))
+	}
+	return duration
 }
 
 func (a *Archiver) updateSessionLocked(config *pb.ArchiveConfig) *session {
@@ -198,7 +226,7 @@ func (a *Archiver) updateSessionLocked(config *pb.ArchiveConfig) *session {
 		}
 		a.session, a.lastError = &session{shards: map[ids.ShardID]*shardTask{}}, nil
 		a.uploadedBytes.Store(0)
-		a.session.ctx, a.session.cancel = context.WithCancel(context.Background())
+		a.session.ctx, a.session.cancel = context.WithCancel(objectstore.WithCallOptions(context.Background(), objectstore.CallOptions{FailsFast: true}))
 	}
 	if a.session.config.GetRetentionSeconds() != config.RetentionSeconds {
 		a.session.retention.nextTime = 0
@@ -208,20 +236,13 @@ func (a *Archiver) updateSessionLocked(config *pb.ArchiveConfig) *session {
 }
 
 // runTaskLocked runs work without the mutex, and then finish with it.
-func (a *Archiver) runTaskLocked(s *session, task *schedule, timeout time.Duration, work func(context.Context) error, finish func(error)) {
-	task.isRunning = true
+func (a *Archiver) runTaskLocked(s *session, task *schedule, work func(context.Context) error, finish func(error)) {
+	task.isRunning, task.startTime = true, a.Runtime.Elapsed()
 	a.Runtime.Go(func() {
-		ctx, cancel := context.WithCancelCause(s.ctx)
-		stopTimer := a.Runtime.After(timeout, func() { cancel(fmt.Errorf("the archive's store did not finish within %v", timeout)) })
-		err := work(ctx)
-		if err != nil {
-			err = cmp.Or(context.Cause(ctx), err)
-		}
-		stopTimer()
-		cancel(nil)
+		err := work(s.ctx)
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if task.isRunning = false; s.ctx.Err() == nil {
+		if task.isRunning, task.startTime = false, 0; s.ctx.Err() == nil {
 			a.recordErrorLocked(err)
 			finish(err)
 		}
@@ -244,7 +265,7 @@ func (a *Archiver) checkHeaderLocked(s *session) {
 	}
 	var opened *archive.Archive
 	store, location := s.store, s.config.Location
-	a.runTaskLocked(s, &s.headerCheck, uploadTimeout, func(ctx context.Context) (err error) {
+	a.runTaskLocked(s, &s.headerCheck, func(ctx context.Context) (err error) {
 		if store == nil {
 			if store, err = a.OpenStore(location); err != nil {
 				return err
@@ -257,6 +278,9 @@ func (a *Archiver) checkHeaderLocked(s *session) {
 		}
 		return nil
 	}, func(err error) {
+		if s.archive == nil {
+			s.openTime = a.Runtime.Elapsed()
+		}
 		if s.store, s.archive, s.headerCheck.nextTime = store, opened, a.Runtime.Elapsed()+uploadInterval; err != nil {
 			s.archive = nil
 		}
@@ -302,8 +326,15 @@ func (a *Archiver) startStepLocked(s *session, task *shardTask) {
 	current := &step{
 		uploader: task.uploader, Log: task.log, archive: s.archive, logger: a.Logger, now: a.Runtime.Elapsed(),
 		maxSegmentBytes: min(a.MemoryBytes/(2*maxUploadCount), maxSegmentBytes, a.FileBytes),
+		isStoreSlow:     a.Runtime.Elapsed() < s.slowUntil, openTime: s.openTime,
 	}
-	a.runTaskLocked(s, &task.schedule, uploadTimeout, current.run, func(error) {
+	a.runTaskLocked(s, &task.schedule, current.run, func(err error) {
+		if current.IsLeader && errors.Is(err, errOtherHistory) {
+			a.Logger.Error("stopped writing the archive", "error", err)
+			s.stopError = err
+			s.cancel()
+			return
+		}
 		task.uploader = current.uploader
 		a.uploadedBytes.Add(int64(current.uploadedBytes))
 		if current.IsLeader {
@@ -332,15 +363,23 @@ func (s *session) listLeaders() (tasks []*shardTask) {
 
 // startRetentionLocked makes the leader of the first shard delete expired files.
 func (a *Archiver) startRetentionLocked(s *session) {
-	const maxInterval, timeout = time.Hour, 6 * time.Hour
+	const maxInterval = time.Hour
 	now, isConfirmed := a.Host.ReadClusterTime()
 	if s.archive == nil || !isConfirmed || !s.retention.isDue(a.Runtime.Elapsed()) ||
 		!slices.ContainsFunc(s.listLeaders(), func(task *shardTask) bool { return len(task.log.Shard.Start) == 0 }) {
 		return
 	}
 	opened, retention := s.archive, time.Duration(s.config.RetentionSeconds)*time.Second
-	a.runTaskLocked(s, &s.retention, timeout, func(ctx context.Context) error {
-		return opened.DeleteExpired(ctx, a.Runtime, now.Add(-retention))
+	// An archive's ID is the time of its start. Its first bases may take a while.
+	horizon := now.Add(-retention)
+	isNew := ids.Timestamp(s.config.Id) > horizon
+	a.runTaskLocked(s, &s.retention, func(ctx context.Context) error {
+		// The next run is up to an hour away, so this one outlasts throttling.
+		err := opened.DeleteExpired(objectstore.WithCallOptions(ctx, objectstore.CallOptions{}), a.Runtime, horizon)
+		if isNew && errors.Is(err, archive.ErrNoBase) {
+			return nil
+		}
+		return err
 	}, func(error) { s.retention.nextTime = a.Runtime.Elapsed() + min(retention/4, maxInterval) })
 }
 
@@ -357,6 +396,21 @@ func (a *Archiver) GetArchivedIndex(group, shard ids.ShardID, position *pb.Archi
 	return max(position.GetCompleteIndex(shard), a.session.shards[group].uploader.filledIndex)
 }
 
+// CountUnarchivedLogs returns how many of the node's logs may still grow, or have entries that the archive lacks.
+func (a *Archiver) CountUnarchivedLogs() int {
+	groups := a.Host.ListLogs()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(slices.DeleteFunc(groups, func(group ids.ShardID) bool {
+		if a.session == nil || a.session.shards[group] == nil {
+			return false
+		}
+		task := a.session.shards[group]
+		log := &task.log
+		return log.IsFinal && (log.Position == nil || max(log.Position.GetCompleteIndex(log.Shard.ShardID()), task.uploader.filledIndex) >= log.Through)
+	}))
+}
+
 // GetStatus returns nil unless an archive runs.
 func (a *Archiver) GetStatus() *pb.NodeArchiveStatus {
 	now, _ := a.Host.ReadClusterTime()
@@ -366,11 +420,16 @@ func (a *Archiver) GetStatus() *pb.NodeArchiveStatus {
 		return nil
 	}
 	status := &pb.NodeArchiveStatus{ArchiveId: a.session.config.Id, UploadedBytes: uint64(a.uploadedBytes.Load())}
-	if a.lastError != nil && (a.session.archive == nil || a.Runtime.Elapsed()-a.errorTime < errorLifetime) {
+	if a.session.stopError != nil {
+		status.Error = a.session.stopError.Error()
+	} else if a.lastError != nil && (a.session.archive == nil || a.Runtime.Elapsed()-a.errorTime < errorLifetime) {
 		status.Error = a.lastError.Error()
 	}
 	for _, task := range a.session.listLeaders() {
 		shard, position := task.log.Shard, task.log.Position
+		if a.session.stopError != nil { // The archive restores the other history.
+			position = nil
+		}
 		status.Shards = append(status.Shards, &pb.NodeArchiveStatus_Shard{Id: shard.Id, Start: shard.Start, End: shard.End, Position: position})
 		// An archive's ID is the time of its start.
 		status.LagSeconds = max(status.LagSeconds, now.Sub(ids.Timestamp(cmp.Or(position.GetRestorableTimeMicros(), int64(status.ArchiveId)))).Abs().Seconds())

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
@@ -16,14 +18,17 @@ import (
 const (
 	// pieceBytes bounds what the restore of a few keys reads of a base.
 	pieceBytes = 128 << 20
-	// A base whose store accepts no block for baseStallTimeout starts over, and so releases its snapshot.
+	// A base whose store accepts no data for baseStallTimeout starts over, and so releases its snapshot.
 	baseStallTimeout = 2 * time.Minute
+	// The delay after a shard's failed base doubles up to maxBaseRetryDelay, because each attempt may fill the store.
+	maxBaseRetryDelay = time.Minute
 )
 
 var (
 	errBaseRevoked = errors.New("the shard has split, moved or changed its leader")
 	errDiskLow     = errors.New("the node's disk has too little free space to keep a snapshot for the archive's base")
-	errBaseStalled = fmt.Errorf("the archive's store accepted no block of a base for %v", baseStallTimeout)
+	errBaseExpired = fmt.Errorf("the archive's store did not accept a base within %v", archive.MaxBaseDuration/2)
+	errBaseStalled = fmt.Errorf("the archive's store accepted no data of a base for %v", baseStallTimeout)
 )
 
 // findDueBase returns the task of the shard whose base is the most overdue, or nil.
@@ -33,8 +38,8 @@ func (a *Archiver) findDueBase(s *session) (due *shardTask) {
 	for _, task := range s.listLeaders() {
 		position := task.log.Position
 		// Once the archive has a stamped entry, a snapshot has a time, and the log after it will be archived.
-		if position == nil || task.uploader.lastSegment.Time == 0 || uint64(task.finishedBase.Index) > position.BaseIndex ||
-			a.Runtime.Elapsed() < task.nextBaseTime {
+		if position == nil || task.uploader.lastSegment.Time == 0 || task.uploader.isAhead ||
+			uint64(task.finishedBase.Index) > position.BaseIndex || a.Runtime.Elapsed() < task.nextBaseTime {
 			continue
 		}
 		var baseTime ids.Timestamp
@@ -53,7 +58,16 @@ func (a *Archiver) startBaseLocked(s *session) {
 	if s.cancelRevokedBase != nil {
 		s.cancelRevokedBase()
 	}
-	if s.base.isRunning || s.archive == nil {
+	if !s.base.isDue(a.Runtime.Elapsed()) || s.archive == nil {
+		return
+	} else if s.finishFailedBase != nil {
+		a.runTaskLocked(s, &s.base, s.finishFailedBase, func(err error) {
+			if err == nil {
+				s.finishFailedBase = nil
+			} else {
+				s.base.nextTime = a.Runtime.Elapsed() + uploadInterval
+			}
+		})
 		return
 	}
 	task, opened := a.findDueBase(s), s.archive
@@ -78,23 +92,24 @@ func (a *Archiver) startBaseLocked(s *session) {
 func (a *Archiver) uploadBaseLocked(s *session, task *shardTask, opened *archive.Archive, reader *kv.ShardReader) {
 	base := &archive.Base{BaseName: archive.BaseName{Time: reader.HybridTime, Shard: reader.Shard.ShardID(), Index: reader.Index}}
 	var progressTime atomic.Int64
-	reportProgress := func(_, _ int) { progressTime.Store(int64(a.Runtime.Elapsed())) }
-	reportProgress(0, 0)
+	reportProgress := func() { progressTime.Store(int64(a.Runtime.Elapsed())) }
+	reportProgress()
 	// Only this context's end can interrupt the pieces, during which the snapshot keeps a replica's store open.
-	snapshotContext, cancel := context.WithCancelCause(s.ctx)
+	snapshotContext, cancel := context.WithCancelCause(objectstore.WithCallOptions(s.ctx, objectstore.CallOptions{ReportProgress: reportProgress}))
 	s.cancelRevokedBase = func() {
-		if err := a.checkSnapshot(reader, time.Duration(progressTime.Load())); err != nil {
+		if err := a.checkSnapshot(reader, s.base.startTime, time.Duration(progressTime.Load())); err != nil {
 			cancel(err)
 		}
 	}
-	a.runTaskLocked(s, &s.base, archive.MaxBaseDuration/2, func(ctx context.Context) error {
-		defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
-		writer := &piece.Writer{Store: opened.Store, Reader: reader, MaxBytes: int(a.FileBytes), Yielder: a.yielder, ReportProgress: reportProgress}
-		err := a.writePieces(snapshotContext, writer, base)
-		if err == nil {
+	hasPieces := false
+	a.runTaskLocked(s, &s.base, func(ctx context.Context) error {
+		err := a.writePieces(snapshotContext, &piece.Writer{
+			Store: opened.Store, Reader: reader, MaxBytes: int(a.FileBytes), Yielder: a.yielder, ReportProgress: func(_, _ int) { reportProgress() },
+		}, base)
+		if hasPieces = err == nil; hasPieces {
 			err = opened.WriteBase(ctx, base)
-		} else if cause := context.Cause(snapshotContext); cause != nil {
-			err = cause
+		} else {
+			err = cmp.Or(context.Cause(snapshotContext), err)
 		}
 		if err != nil {
 			return fmt.Errorf("write a base of shard %d: %w", base.Shard, err)
@@ -102,16 +117,30 @@ func (a *Archiver) uploadBaseLocked(s *session, task *shardTask, opened *archive
 		return nil
 	}, func(err error) {
 		cancel(nil)
-		if s.cancelRevokedBase, task.nextBaseTime = nil, a.Runtime.Elapsed()+uploadInterval; err == nil {
+		if err == nil {
 			a.Logger.Info("archived a base", "shard", base.Shard, "index", base.Index, "pieces", len(base.Pieces))
-			task.finishedBase = base.BaseName
+			task.finishedBase, task.baseRetryDelay = base.BaseName, 0
+		} else {
+			s.finishFailedBase = func(ctx context.Context) error { return finishFailedBase(ctx, opened, base, hasPieces) }
+			task.baseRetryDelay = min(max(2*task.baseRetryDelay, uploadInterval), maxBaseRetryDelay)
 		}
+		s.cancelRevokedBase, task.nextBaseTime = nil, a.Runtime.Elapsed()+max(task.baseRetryDelay, uploadInterval)
 		a.startBaseLocked(s)
 	})
 }
 
+// finishFailedBase deletes no piece of a whole base, whose file may have been stored despite an error.
+func finishFailedBase(ctx context.Context, opened *archive.Archive, base *archive.Base, hasPieces bool) error {
+	if hasPieces {
+		if err := opened.WriteBase(ctx, base); !errors.Is(err, archive.ErrPieceLost) {
+			return err
+		}
+	}
+	return opened.DeleteBase(ctx, base)
+}
+
 // checkSnapshot returns why a base must release its snapshot now.
-func (a *Archiver) checkSnapshot(reader *kv.ShardReader, progressTime time.Duration) error {
+func (a *Archiver) checkSnapshot(reader *kv.ShardReader, startTime, progressTime time.Duration) error {
 	select {
 	case <-reader.Revoked:
 		return errBaseRevoked
@@ -124,6 +153,8 @@ func (a *Archiver) checkSnapshot(reader *kv.ShardReader, progressTime time.Durat
 		return errDiskLow
 	case a.Runtime.Elapsed()-progressTime > baseStallTimeout:
 		return errBaseStalled
+	case a.Runtime.Elapsed()-startTime > archive.MaxBaseDuration/2:
+		return errBaseExpired
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -23,6 +25,8 @@ const (
 	minSegmentBytes = 16 << 10
 	// A follower uploads once its leader has logged no progress for takeoverTimeout.
 	takeoverTimeout = 3 * uploadInterval
+	// While its own uploads are slow, the leader's probably are too, and a second copy would only delay them.
+	slowTakeoverTimeout = 5 * time.Minute
 	// Once the upload of missing entries has stalled for newBaseTimeout, the shard gets a new base. After gapTimeout they are given up.
 	newBaseTimeout, gapTimeout = takeoverTimeout + 2*uploadInterval, time.Minute
 )
@@ -30,17 +34,28 @@ const (
 // uploader is what a node remembers of one shard between steps.
 type uploader struct {
 	// isCurrent means that the last step was a leader's, and left the archive ending with lastSegment.
-	isCurrent        bool
-	lastSegment      archive.SegmentName
-	lastSegmentBytes int
+	isCurrent   bool
+	lastSegment archive.SegmentName
+	// smallSegment is lastSegment's content if the next upload should replace it. The log may drop these entries meanwhile.
+	smallSegment segmentContent
 	// replaced is deleted one step late, so that a reader that has listed it probably finds it.
 	replaced *archive.SegmentName
 	// pollTime is the time of the last step if that found entries missing, and otherwise zero. So an outage is no part of a stall.
 	pollTime time.Duration
+	// isAhead means that the last listing had entries beyond the leader's log.
+	isAhead bool
+	// lostThrough, if set, is the end of the log when the archive was found to lack a segment. No base up to it is usable.
+	lostThrough ids.Index
 
 	// The archive needs none of this node's entries through filledIndex. Another node last raised that at progressTime.
 	filledIndex  ids.Index
 	progressTime time.Duration
+}
+
+// segmentContent is consecutive entries, and the checksum of the one before them.
+type segmentContent struct {
+	afterChecksum uint32
+	entries       []*raftpb.Entry
 }
 
 // step uploads the next segment of a log.
@@ -51,6 +66,8 @@ type step struct {
 	logger          *slog.Logger
 	now             time.Duration
 	maxSegmentBytes int64
+	openTime        time.Duration
+	isStoreSlow     bool
 
 	// archivedTime, if set, is the hybrid time at Position.Index.
 	archivedTime  ids.Timestamp
@@ -67,8 +84,8 @@ func (s *step) run(ctx context.Context) (err error) {
 	} else if err = s.extendArchive(ctx, wasCurrent); err == nil {
 		err = s.pollMissingSpans(ctx, sincePoll)
 	}
-	if err == nil || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) { // The next step sees the new log.
-		return nil
+	if err == nil || errors.Is(err, errLogChanged) || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+		return nil // The next step sees the new log.
 	}
 	return fmt.Errorf("archive the log of shard %d: %w", s.Shard.Id, err)
 }
@@ -79,7 +96,8 @@ func (s *step) getLogStart() ids.Index {
 	return ids.Index(first - 1)
 }
 
-func (s *step) uploadSegment(ctx context.Context, after ids.Index) (archive.SegmentName, error) {
+// uploadSegment appends the entries that follow after to content, which is empty or ends there, and uploads it.
+func (s *step) uploadSegment(ctx context.Context, content *segmentContent, after ids.Index) (archive.SegmentName, error) {
 	entries, err := s.Entries.Entries(uint64(after)+1, uint64(s.Through)+1, uint64(s.maxSegmentBytes))
 	if err != nil {
 		return archive.SegmentName{}, err
@@ -88,7 +106,11 @@ func (s *step) uploadSegment(ctx context.Context, after ids.Index) (archive.Segm
 	if hasBacklog {
 		cutover = archive.Cutover{}
 	}
-	name, byteCount, err := s.archive.WriteSegment(ctx, s.Shard.ShardID(), entries, cutover)
+	if len(content.entries) == 0 {
+		content.afterChecksum = s.readChecksum(after)
+	}
+	content.entries = slices.Concat(content.entries, entries)
+	name, byteCount, err := s.archive.WriteSegment(ctx, s.Shard.ShardID(), content.afterChecksum, content.entries, cutover)
 	if err == nil {
 		s.uploadedBytes, s.hasBacklog = s.uploadedBytes+byteCount, s.hasBacklog || hasBacklog
 	}
@@ -100,26 +122,33 @@ func (s *step) extendArchive(ctx context.Context, wasCurrent bool) error {
 	// The applied position can lag behind the last step's. It must not pass entries that it does not list as missing.
 	if index := ids.Index(s.Position.Index); wasCurrent && index >= s.lastSegment.After {
 		s.Position.Index = uint64(max(index, s.lastSegment.Through))
-	} else if chain, err := s.archive.ListChain(ctx, s.Shard.ShardID(), index, math.MaxInt64); err != nil {
+	} else if err := s.adoptChain(ctx); err != nil {
 		return err
-	} else {
-		s.Position.Index, s.archivedTime = uint64(chain.Through), chain.Time
 	}
 	s.Position = s.Position.SkipThrough(s.Shard.ShardID(), s.getLogStart())
 	after, previous := ids.Index(s.Position.Index), s.lastSegment
 	if after >= s.Through {
 		return nil
 	}
-	if s.lastSegmentBytes > 0 && s.lastSegmentBytes < minSegmentBytes && previous.Through == after && previous.After >= s.getLogStart() {
-		after = previous.After
+	var content segmentContent
+	if previous.Through == after {
+		content = s.smallSegment
 	}
-	name, err := s.uploadSegment(ctx, after)
+	keptCount := len(content.entries)
+	name, err := s.uploadSegment(ctx, &content, after)
+	if err == nil {
+		err = s.checkPreviousSegment(ctx)
+	}
 	if err != nil {
+		s.hasBacklog = false
 		return err
 	}
-	s.isCurrent, s.lastSegment, s.lastSegmentBytes = true, name, s.uploadedBytes
-	if s.Position.Index, s.archivedTime = uint64(name.Through), name.Time; s.hasBacklog {
-		s.lastSegmentBytes = 0 // The next entry does not fit.
+	s.isCurrent, s.lastSegment, s.smallSegment = true, name, segmentContent{}
+	if s.Position.Index, s.archivedTime = uint64(name.Through), name.Time; !s.hasBacklog && int64(s.uploadedBytes) < min(minSegmentBytes, s.maxSegmentBytes) {
+		for index := keptCount; index < len(content.entries); index++ { // An entry may alias a much larger buffer.
+			content.entries[index] = proto.CloneOf(content.entries[index])
+		}
+		s.smallSegment = content
 	}
 	obsolete := s.replaced
 	if s.replaced = nil; name.After == previous.After && name.Through > previous.Through {
@@ -169,9 +198,9 @@ func (s *step) fillSpan(ctx context.Context, span *pb.ArchivePosition_Span) erro
 	if span.ShardId != s.Shard.Id || after >= through {
 		return nil
 	}
-	chain, err := s.archive.ListChain(ctx, s.Shard.ShardID(), after, math.MaxInt64)
+	chain, err := s.listOwnChain(ctx, after)
 	if err == nil && chain.Through < through {
-		_, err = s.uploadSegment(ctx, chain.Through)
+		_, err = s.uploadSegment(ctx, &segmentContent{}, chain.Through)
 	}
 	return err
 }
@@ -186,13 +215,16 @@ func isStalledAfterBase(position *pb.ArchivePosition, duration time.Duration) bo
 // finishPosition returns the position that a leader logs after its step, even a failed one.
 func (s *step) finishPosition(finishedBase archive.BaseName) *pb.ArchivePosition {
 	position := s.Position
+	if s.lostThrough != 0 && uint64(s.lostThrough) >= position.SinceIndex {
+		position.SinceIndex, position.RestorableTimeMicros = uint64(s.lostThrough)+1, 0
+	}
 	if uint64(finishedBase.Index) > position.BaseIndex {
 		if !position.HasBase() || isStalledAfterBase(position, 0) {
 			position.RestorableSinceMicros = int64(finishedBase.Time)
 		}
 		position.BaseIndex, position.BaseTimeMicros = uint64(finishedBase.Index), int64(finishedBase.Time)
 	}
-	if position.HasBase() && int64(s.archivedTime) > position.BaseTimeMicros && !isStalledAfterBase(position, 0) {
+	if position.HasBase() && int64(s.archivedTime) > position.BaseTimeMicros && !isStalledAfterBase(position, 0) && !s.IsHalfRestored {
 		position.RestorableTimeMicros = int64(s.archivedTime)
 	}
 	s.isWaiting = s.isWaiting || position.RestorableTimeMicros == 0
@@ -212,20 +244,25 @@ func (s *step) fillArchive(ctx context.Context, wasLeader bool) error {
 		s.progressTime = s.now - takeoverTimeout
 	} else if s.isWaiting { // No leader will upload the next entry.
 		timeout = uploadInterval - TickInterval
+	} else if s.progressTime = max(s.progressTime, s.openTime); s.isStoreSlow { // The leader goes first after an outage.
+		timeout = slowTakeoverTimeout
 	}
 	if s.now-s.progressTime < timeout {
 		return nil
 	}
 	after := max(s.filledIndex, s.getLogStart())
-	chain, err := s.archive.ListChain(ctx, shard, after, math.MaxInt64)
+	chain, err := s.listOwnChain(ctx, after)
 	if err != nil {
+		if s.progressTime = s.now; s.IsFinal && errors.Is(err, errOtherHistory) {
+			s.filledIndex = s.Through
+		}
 		return err
 	}
-	if s.filledIndex = chain.Through; chain.Through >= s.Through || chain.Through > after && !wasLeader {
+	if s.filledIndex = min(chain.Through, s.Through); chain.Through >= s.Through || chain.Through > after && !wasLeader {
 		s.progressTime = s.now
 		return nil
 	}
-	name, err := s.uploadSegment(ctx, chain.Through)
+	name, err := s.uploadSegment(ctx, &segmentContent{}, chain.Through)
 	if err == nil {
 		s.filledIndex = name.Through
 	}

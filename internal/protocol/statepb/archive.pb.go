@@ -32,7 +32,9 @@ type ArchiveSegment struct {
 	// Set if the last entry is the cutover of a split. Their logs continue its numbering.
 	Children []*v1.Shard `protobuf:"bytes,5,rep,name=children,proto3" json:"children,omitempty"`
 	// For a merge, the child's log begins after this index instead.
-	ChildIndex    uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
+	ChildIndex uint64 `protobuf:"varint,190,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
+	// The checksum of the data of the entry at after_index. Zero if that is unknown or empty.
+	AfterChecksum uint32 `protobuf:"fixed32,240,opt,name=after_checksum,json=afterChecksum,proto3" json:"after_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *ArchiveSegment) GetChildIndex() uint64 {
 	return 0
 }
 
+func (x *ArchiveSegment) GetAfterChecksum() uint32 {
+	if x != nil {
+		return x.AfterChecksum
+	}
+	return 0
+}
+
 // As in Raft's log.
 type ArchiveSegment_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +183,7 @@ var File_internal_protocol_statepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/statepb/archive.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\"\xc3\x02\n" +
+	"'internal/protocol/statepb/archive.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\"\xeb\x02\n" +
 	"\x0eArchiveSegment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x19\n" +
@@ -184,7 +193,8 @@ const file_internal_protocol_statepb_archive_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2&.splitkv.state.v1.ArchiveSegment.EntryR\aentries\x12-\n" +
 	"\bchildren\x18\x05 \x03(\v2\x11.splitkv.v1.ShardR\bchildren\x12 \n" +
 	"\vchild_index\x18\xbe\x01 \x01(\x04R\n" +
-	"childIndex\x1aC\n" +
+	"childIndex\x12&\n" +
+	"\x0eafter_checksum\x18\xf0\x01 \x01(\aR\rafterChecksum\x1aC\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

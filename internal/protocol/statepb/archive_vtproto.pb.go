@@ -5,6 +5,7 @@
 package statepb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	v1 "github.com/finchline/splitkv/api/splitkv/v1"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -53,6 +54,7 @@ func (m *ArchiveSegment) CloneVT() *ArchiveSegment {
 	r.ShardId = m.ShardId
 	r.AfterIndex = m.AfterIndex
 	r.ChildIndex = m.ChildIndex
+	r.AfterChecksum = m.AfterChecksum
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ArchiveSegment_Entry, len(rhs))
 		for k, v := range rhs {
@@ -163,6 +165,9 @@ func (this *ArchiveSegment) EqualVT(that *ArchiveSegment) bool {
 	if this.ChildIndex != that.ChildIndex {
 		return false
 	}
+	if this.AfterChecksum != that.AfterChecksum {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -252,6 +257,14 @@ func (m *ArchiveSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.AfterChecksum))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x85
 	}
 	if m.ChildIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildIndex))
@@ -372,6 +385,9 @@ func (m *ArchiveSegment) SizeVT() (n int) {
 	}
 	if m.ChildIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildIndex))
+	}
+	if m.AfterChecksum != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -694,6 +710,16 @@ func (m *ArchiveSegment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterChecksum", wireType)
+			}
+			m.AfterChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1034,6 +1060,16 @@ func (m *ArchiveSegment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterChecksum", wireType)
+			}
+			m.AfterChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,16 +45,24 @@ func StartArchive(ctx context.Context, admin *adminclient.Client, config *pb.Arc
 		return err
 	}
 	defer target.close()
-	if err := prepareArchive(ctx, target, &ClusterSource{Admin: admin}, cluster); err != nil {
+	isNew, err := prepareArchive(ctx, target, &ClusterSource{Admin: admin}, cluster)
+	if err == nil && isNew && cluster.Archive.IsRunning() { // The shards' positions describe files that are gone.
+		_, err = admin.SetArchive(ctx, &pb.SetArchiveRequest{})
+	}
+	if err == nil && isNew {
+		err = archive.Create(ctx, target, cluster.ClusterId)
+	}
+	if err != nil {
 		return err
 	}
 	_, err = admin.SetArchive(ctx, &pb.SetArchiveRequest{Archive: config})
 	return err
 }
 
-func prepareArchive(ctx context.Context, target *target, nodes Nodes, cluster *pb.GetClusterResponse) error {
+// prepareArchive checks that the cluster can archive to target, and reports whether that holds no archive yet.
+func prepareArchive(ctx context.Context, target *target, nodes Nodes, cluster *pb.GetClusterResponse) (isNew bool, _ error) {
 	existing, err := archive.Open(ctx, target)
-	if errors.Is(err, fs.ErrNotExist) {
+	if isNew = errors.Is(err, fs.ErrNotExist); isNew {
 		err = target.checkEmpty(ctx)
 	} else if err == nil && existing.ClusterID != cluster.ClusterId {
 		err = fmt.Errorf("%s holds the archive of cluster %s, not of cluster %s: %w", target, existing.ClusterID, cluster.ClusterId, fs.ErrExist)
@@ -71,10 +79,7 @@ func prepareArchive(ctx context.Context, target *target, nodes Nodes, cluster *p
 			return nil
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return archive.Create(ctx, target, cluster.ClusterId)
+	return isNew, err
 }
 
 // StopArchive first gives a working archive the time to reach the present. It returns the latest time known to be restorable, or nil.

@@ -106,6 +106,9 @@ func describeDrainWait(cluster *pb.GetClusterResponse, node *pb.NodeStatus, shar
 	case node.Load.GetReplicaCount() > 0:
 		return fmt.Sprintf("replicas that it still stores, by its last report: %d; each is deleted once its shard's leader confirms that it has left",
 			node.Load.ReplicaCount)
+	case node.Load.GetUnarchivedLogCount() > 0:
+		return fmt.Sprintf("logs that the archive still lacks: %d; `splitkv archive status` says why, and `splitkv archive stop` gives them up",
+			node.Load.UnarchivedLogCount)
 	case !node.Live && unavailableIndex >= 0:
 		// The last known members of a shard without a leader may predate a move to the node.
 		return fmt.Sprintf("it is not live and shard %d does not serve, so whether it holds a replica of that shard is unknown",

@@ -27,6 +27,8 @@ func TestDrainOfDeadNodeSaysWhyItWaits(t *testing.T) {
 	shards := []*pb.ShardStatus{newShardOnNodes(1, 2, 3)}
 	require.Contains(t, describeDrainWait(cluster, cluster.Nodes[2], shards), "no live, active and reachable node")
 	require.Empty(t, describeDrainWait(cluster, cluster.Nodes[3], shards))
+	require.Contains(t, describeDrainWait(cluster, &pb.NodeStatus{Node: cluster.Nodes[3].Node, Live: true, Load: &pb.NodeLoad{UnarchivedLogCount: 1}}, shards),
+		"logs that the archive still lacks: 1")
 	shards[0].UnavailableReason = "no leader answered"
 	require.Contains(t, describeDrainWait(cluster, cluster.Nodes[3], shards), "is unknown")
 }

@@ -93,6 +93,8 @@ type position struct {
 	ranges keys.RangeSet
 	index  ids.Index
 	time   ids.Timestamp
+	// checksum is that of the entry, or zero if it is unknown.
+	checksum uint32
 }
 
 // traversal visits a lineage's entries, a parent's before its children's.
@@ -121,7 +123,7 @@ func (r *reader) refuseEnd(ctx context.Context, last position) error {
 // traverseFromBase takes the shards in the order of their IDs, so the child of a merge is visited once, after both parents.
 func (t *traversal) traverseFromBase(ctx context.Context, base archive.Selection) error {
 	shard := &pb.Shard{Id: uint64(base.Shard), Start: base.GetRange().Start, End: base.GetRange().End}
-	for pending := map[uint64]position{shard.Id: {shard, base.Ranges, base.Index, base.Time}}; len(pending) > 0; {
+	for pending := map[uint64]position{shard.Id: {shard, base.Ranges, base.Index, base.Time, 0}}; len(pending) > 0; {
 		at := pending[slices.Min(slices.Collect(maps.Keys(pending)))]
 		delete(pending, at.shard.Id)
 		cutover, err := t.traverseShard(ctx, &at)
@@ -131,7 +133,7 @@ func (t *traversal) traverseFromBase(ctx context.Context, base archive.Selection
 		for _, child := range cutover.Children {
 			next := pending[child.Id]
 			for _, inherited := range at.ranges.Intersect(child.Range()) {
-				next = position{child, next.ranges.Add(inherited), max(next.index, at.index, cutover.ChildIndex), max(next.time, at.time)}
+				next = position{child, next.ranges.Add(inherited), max(next.index, at.index, cutover.ChildIndex), max(next.time, at.time), 0}
 				pending[child.Id] = next
 			}
 		}
@@ -147,7 +149,7 @@ func (t *traversal) traverseShard(ctx context.Context, at *position) (none archi
 			return none, err
 		}
 		for ; len(chain.Segments) > 1 && chain.Segments[0].Time < t.from; chain.Segments = chain.Segments[1:] {
-			at.index, at.time = chain.Segments[0].Through, cmp.Or(chain.Segments[0].Time, at.time)
+			at.index, at.time, at.checksum = chain.Segments[0].Through, cmp.Or(chain.Segments[0].Time, at.time), 0
 		}
 		cutover, err := t.traverseSegments(ctx, at, chain.Segments)
 		switch {
@@ -190,10 +192,14 @@ func (t *traversal) traverseSegments(ctx context.Context, at *position, names []
 		} else if segment.err != nil {
 			return archive.Cutover{}, segment.err
 		}
-		cutover = segment.Cutover
+		if segment.Contradicts(at.index, at.checksum) {
+			return archive.Cutover{}, fmt.Errorf("%w: the archive joins two histories of shard %d at entry %d; the last time before that is %s",
+				piece.ErrCorrupt, at.shard.Id, at.index, FormatTime(at.time-1))
+		}
 		if err := t.visitCommands(at, segment.Commands); err != nil || at.time > t.until {
 			return archive.Cutover{}, err
 		}
+		cutover, at.checksum = segment.Cutover, segment.GetChecksum(at.index)
 	}
 	return cutover, nil
 }

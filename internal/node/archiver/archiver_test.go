@@ -1,0 +1,130 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func startArchivedNode(t *testing.T) (*fakeNode, *hookedStore) {
+	store := &hookedStore{}
+	node := newFakeNode(t, store)
+	node.runFor(10 * time.Second)
+	require.NotZero(t, node.getRestorableTime())
+	return node, store
+}
+
+func TestOlderCopyOfNodeWritesNothingIntoLaterHistory(t *testing.T) {
+	for name, newEntryCount := range map[string]int{"behind the archive": 0, "beyond the archive": 100} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				original, store := startArchivedNode(t)
+				rolledBack := original.cloneNode(t, store)
+				original.appendEntries(50)
+				original.runFor(10 * time.Second)
+				files, restorableTime := store.ListObjects(""), rolledBack.getRestorableTime()
+
+				rolledBack.appendEntries(newEntryCount)
+				rolledBack.runFor(3 * time.Minute)
+				require.Contains(t, rolledBack.GetStatus().Error, "another history")
+				require.Equal(t, files, store.ListObjects(""))
+				require.Equal(t, restorableTime, rolledBack.getRestorableTime())
+			})
+		})
+	}
+}
+
+func TestOlderCopyWaitsIfRetentionHasDeletedItsEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, store := startArchivedNode(t)
+		rolledBack := original.cloneNode(t, store)
+		original.appendEntries(500)
+		original.runFor(4 * time.Second)
+		expired := store.ListObjects("log/")
+		original.runFor(10 * time.Second)
+		for _, file := range expired {
+			require.NoError(t, store.Delete(t.Context(), file))
+		}
+		files := store.ListObjects("")
+		rolledBack.runFor(time.Minute)
+		require.Contains(t, rolledBack.GetStatus().Error, "later entries than the leader's log")
+		require.Equal(t, files, store.ListObjects(""))
+	})
+}
+
+func TestRestartedLeaderContinuesItsHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, store := startArchivedNode(t)
+		restarted, start := original.cloneNode(t, store), original.Runtime.Now()
+		restarted.runFor(10 * time.Second)
+		require.Empty(t, restarted.GetStatus().Error)
+		require.Greater(t, restarted.getRestorableTime(), start)
+		require.Len(t, store.ListObjects("bases/"), 1)
+	})
+}
+
+func TestSlowUploadIsReportedAndFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, store := startArchivedNode(t)
+		uploadCount := 0
+		store.setHook(func(ctx context.Context, _ string) error {
+			select {
+			case <-time.After(3 * slowStepTimeout):
+				uploadCount++
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+		node.runFor(2 * slowStepTimeout)
+		require.Contains(t, node.GetStatus().Error, "slow or hangs")
+		node.runFor(2 * slowStepTimeout)
+		require.Equal(t, 1, uploadCount)
+	})
+}
+
+func TestFailedBasesLeaveNoPiecesAndBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, attemptCount := &hookedStore{}, 0
+		node := newFakeNode(t, store)
+		failPuts := func(prefix string) {
+			store.setHook(func(_ context.Context, name string) error {
+				if strings.HasPrefix(name, prefix) {
+					attemptCount++
+					return errors.New("the reply was lost")
+				}
+				return nil
+			})
+		}
+		failPuts("pieces/")
+		node.runFor(2 * time.Minute)
+		require.Empty(t, store.ListObjects("pieces/"))
+		require.Less(t, attemptCount, 8)
+
+		failPuts("bases/")
+		node.runFor(2 * time.Minute)
+		require.Len(t, store.ListObjects("bases/"), 1)
+		require.Len(t, store.ListObjects("pieces/"), 1, "a base whose file may exist keeps its pieces")
+
+		store.setHook(nil)
+		node.runFor(time.Minute)
+		require.NotZero(t, node.getRestorableTime())
+	})
+}
+
+func TestRestorableTimeStaysWhileKeysAreHalfRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := startArchivedNode(t)
+		clearTime := node.Runtime.Now()
+		node.isHalfRestored = true
+		node.runFor(10 * time.Second)
+		require.LessOrEqual(t, node.getRestorableTime(), clearTime)
+		node.isHalfRestored = false
+		node.runFor(10 * time.Second)
+		require.Greater(t, node.getRestorableTime(), clearTime)
+	})
+}
