@@ -130,7 +130,12 @@ func TestDocumentedRecoveryRollsBackOnlyLostShards(t *testing.T) {
 	require.Equal(t, expected, actual)
 	for prefix := range strings.SplitSeq(prefixes, "") {
 		require.True(t, sellSeats(restored, prefix).Replayed, prefix)
-		require.Equal(t, !isLost[prefix], changeSeats(restored, prefix).Replayed, prefix)
+		if !isLost[prefix] {
+			require.True(t, changeSeats(restored, prefix).Replayed, prefix)
+			continue
+		}
+		err := restored.Delete(ctx, prefix+"#refunded", client.WithIdempotencyKey("change"))
+		require.ErrorContains(t, err, "lacks its idempotency keys", "the result of %s was lost, and its write may have changed another shard", prefix)
 	}
 
 	runBackup(fmt.Sprint(lostList, ",", sibling.Id), lastBackup).RequireFailure(t, exitConflict, fmt.Sprintf("shard %d is not lost", sibling.Id))

@@ -20,6 +20,7 @@ func TestRangeSetAgreesWithItsRanges(t *testing.T) {
 			require.True(t, r.Extend(within).Covers(r) && r.Extend(within).Covers(within))
 			require.Equal(t, r.Covers(within), len(RangeSet{r}.ListGaps(within)) == 0)
 		}
+		require.True(t, slices.EqualFunc(set, NewRangeSet(ranges), func(a, b Range) bool { return a.Covers(b) && b.Covers(a) }))
 		for _, probe := range rapid.SliceOfN(key, 20, 20).Draw(t, "probes") {
 			isContained := slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(probe) })
 			require.Equal(t, isContained, set.Contains(probe))

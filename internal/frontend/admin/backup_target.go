@@ -31,7 +31,7 @@ func openTarget(ctx context.Context, target *pb.BackupTarget, file, expectedSuff
 	if err == nil && string(token) != target.Token {
 		err = fmt.Errorf("%s in %s has another token", pb.BackupTokenFile, store)
 	}
-	return store, convertTargetError(err)
+	return objectstore.RequireMarker(store, pb.BackupTokenFile), convertTargetError(err)
 }
 
 func convertTargetError(err error) error {

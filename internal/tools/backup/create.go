@@ -56,6 +56,9 @@ func Create(ctx context.Context, source Source, location string, options CreateO
 		return nil, err
 	}
 	defer unfinished.close()
+	if options.PerShard {
+		unfinished.setLostRanges(listLostRanges(source))
+	}
 	for _, piece := range unfinished.pieces {
 		progress.add(piece.RecordCount, piece.ByteCount)
 	}

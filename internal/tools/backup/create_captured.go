@@ -47,7 +47,8 @@ type capturedShard struct {
 // writeCapturedCluster never mixes two captures: if it needs a new one, it drops every finished piece.
 func (w *pieceWriter) writeCapturedCluster(ctx context.Context) error {
 	for captureCount := 1; ; captureCount++ {
-		if w.backup.header.Capture == nil || captureCount > 1 {
+		isInherited := w.backup.header.Capture != nil && captureCount == 1
+		if !isInherited {
 			if err := w.captureCluster(ctx); err != nil {
 				return err
 			}
@@ -55,12 +56,14 @@ func (w *pieceWriter) writeCapturedCluster(ctx context.Context) error {
 		byteCount := w.retainCapture(ctx, false)
 		w.progress.TotalBytes.Store(int64(byteCount))
 		err := w.writeCapturedShards(ctx)
-		if err != nil && !errors.Is(err, errCaptureLost) {
+		// A capture with half restored keys is useless for good. The restore that an earlier run met may have finished.
+		isHalfRestored := status.Code(err) == codes.FailedPrecondition
+		if err != nil && !errors.Is(err, errCaptureLost) && !isHalfRestored {
 			w.notifyf("for --resume, the nodes keep the captured state (up to %s) for %v", humanize.IBytes(byteCount), pb.CaptureRetention)
 			return err
 		}
 		w.retainCapture(ctx, true)
-		if err == nil || captureCount == maxCaptureCount {
+		if err == nil || captureCount == maxCaptureCount || isHalfRestored && !isInherited {
 			return err
 		}
 		w.notifyf("starting over from the cluster's present state: %v", err)

@@ -77,11 +77,16 @@ func (w *pieceWriter) writePiece(ctx context.Context, node ids.NodeID, request *
 		w.progress.add(-piece.RecordCount, -piece.ByteCount)
 	}
 	if writer != nil && status.Code(err) == codes.FailedPrecondition {
-		w.notifyOfStreaming(node, err)
 		writer.mutex.Lock()
 		writer.hasAccess = false
 		writer.mutex.Unlock()
-		return w.writePiece(ctx, node, request)
+		streamed, streamErr := w.writePiece(ctx, node, request)
+		if status.Code(streamErr) != codes.FailedPrecondition { // Otherwise the shard was at fault, not the location.
+			w.notifyOfStreaming(node, err)
+		} else {
+			w.nodeWriters.CompareAndDelete(node, writer)
+		}
+		return streamed, streamErr
 	}
 	return piece, err
 }

@@ -183,6 +183,9 @@ func (c *fakeCluster) ReadShard(
 		Shard:       &pb.Shard{Id: max(request.ShardId, 2), Start: []byte(shardStart), End: []byte(end)},
 		LastVersion: state.lastVersions[shardStart],
 	}
+	if request.CaptureId == 0 {
+		message.Index = 1
+	}
 	records := state.listRecords(string(request.Start), end)
 	c.mutex.Unlock()
 

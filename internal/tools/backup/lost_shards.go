@@ -114,6 +114,16 @@ func checkNoReplicaServes(ctx context.Context, cluster Source, route *pb.Route) 
 // GetFillTime returns the time before which the lost ranges have every acknowledged write.
 func (s *FilledSource) GetFillTime() time.Time { return s.earlier.Manifest.StartedAt }
 
+// listLostRanges returns the keys that source does not read from the cluster.
+func listLostRanges(source Source) (lost keys.RangeSet) {
+	if filled, isFilled := source.(*FilledSource); isFilled {
+		for _, route := range filled.LostRoutes {
+			lost = lost.Add(route.Shard.Range())
+		}
+	}
+	return lost
+}
+
 // findLostRoute returns nil unless key is in a lost shard.
 func (s *FilledSource) findLostRoute(key []byte) *pb.Route {
 	for _, route := range s.LostRoutes {
@@ -135,10 +145,11 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 		return s.Source.ReadShard(ctx, node, request, visit)
 	}
 	shard := lost.Shard.CloneVT()
+	// The results since the earlier backup are lost, although their writes may have changed surviving shards.
+	header := &pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: true}
 	if shard.End = shard.Range().Intersect(keys.Range{End: request.End}).End; s.earlier == nil {
-		return visit(&pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: true})
+		return visit(header)
 	}
-	header := &pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: !s.earlier.Manifest.HasAllIdempotencyResults()}
 	// The earlier backup has other boundaries if shards have split or merged since.
 	span := keys.Range{Start: request.Start, End: header.Shard.End}
 	var pieces []Piece

@@ -76,6 +76,7 @@ func (m Manifest) checkTiling() error {
 	return nil
 }
 
+// writeManifest never replaces another.
 func writeManifest(ctx context.Context, store objectstore.Store, manifest *Manifest) error {
 	if err := manifest.checkTiling(); err != nil {
 		return err
@@ -85,7 +86,7 @@ func writeManifest(ctx context.Context, store objectstore.Store, manifest *Manif
 	if err != nil {
 		return err
 	}
-	return objectstore.WriteObject(ctx, store, manifestName, append(data, '\n'))
+	return objectstore.CreateObject(ctx, store, manifestName, append(data, '\n'))
 }
 
 func readManifest(ctx context.Context, store objectstore.Store) (*Manifest, error) {

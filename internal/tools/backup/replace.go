@@ -199,7 +199,10 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 
 // fenceRanges checks the transactions twice: first so that the usual refusal fails no request, and then under the fences.
 func (r *Replacement) fenceRanges(ctx context.Context, status *pb.RestoreStatus) (err error) {
-	if !r.Force {
+	if r.Force { // The check under the fences then reads only the log that follows.
+		r.findLinkedPartitions(ctx, status.Links)
+		err = ctx.Err()
+	} else {
 		err = r.checkTransactions(ctx, status.Links)
 	}
 	if err == nil {

@@ -65,7 +65,8 @@ func (r *Replacement) findLinkedPartitions(ctx context.Context, links []*pb.TxnL
 }
 
 // listLaterLinks returns the other ends of those links that are later than the last versions of pieces, as far as they lie outside the ranges.
-func (r *Replacement) listLaterLinks(links []*pb.TxnLink, pieces []Piece) (linked keys.RangeSet) {
+func (r *Replacement) listLaterLinks(links []*pb.TxnLink, pieces []Piece) keys.RangeSet {
+	var linked []keys.Range
 	for _, link := range links {
 		// The version counter of a key only rises, whichever shard owns it.
 		backupVersion := uint64(math.MaxUint64)
@@ -76,13 +77,11 @@ func (r *Replacement) listLaterLinks(links []*pb.TxnLink, pieces []Piece) (linke
 		}
 		for _, other := range link.Others {
 			if other.Version > backupVersion {
-				for _, outside := range r.Ranges.ListGaps(other.Range()) {
-					linked = linked.Add(outside)
-				}
+				linked = append(linked, r.Ranges.ListGaps(other.Range())...)
 			}
 		}
 	}
-	return linked
+	return keys.NewRangeSet(linked)
 }
 
 // listDividedPartitions returns those that lie only partly in the ranges. A transaction within one leaves no link.

@@ -66,7 +66,7 @@ func TestRestoreCoversTheRestOfTheWindowOfMissingResults(t *testing.T) {
 	_, complete := createVerifiedBackup(t)
 	require.Zero(t, complete.getMissingResultsDuration())
 	complete.Manifest.FormatVersion, complete.Manifest.StartedAt = formatVersionWithoutResults, time.Now().Add(-time.Hour)
-	require.NoError(t, writeManifest(t.Context(), complete.store, complete.Manifest))
+	replaceManifest(t, complete)
 	for age, expected := range map[time.Duration]time.Duration{
 		-time.Hour: pb.IdempotencyWindow, 4 * time.Minute: 6 * time.Minute, 11 * time.Minute: 0, 2 * time.Hour: pb.IdempotencyWindow,
 	} {

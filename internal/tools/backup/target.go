@@ -35,7 +35,7 @@ type Nodes interface {
 }
 
 // target is a location that this command owns. A directory is locked. S3 has no
-// locks, so there a later command replaces the token, which stops the earlier one.
+// locks, so there a later command replaces the token, which stops the earlier one unless that is just finishing.
 type target struct {
 	objectstore.Store
 	lock *os.File
@@ -71,9 +71,18 @@ func (t *target) checkEmpty(ctx context.Context) error {
 	return nil
 }
 
+// writeToken also tests the listings, without which an archive cannot be restored.
 func (t *target) writeToken(ctx context.Context) error {
 	t.token = rand.Text()
-	return objectstore.WriteObject(ctx, t, pb.BackupTokenFile, []byte(t.token))
+	if err := objectstore.WriteObject(ctx, t, pb.BackupTokenFile, []byte(t.token)); err != nil {
+		return err
+	}
+	for name, err := range t.List(ctx, "", ownFilePrefix) {
+		if err != nil || name == pb.BackupTokenFile {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the listing of %s lacks %s, which was just written", objectstore.ErrInvalidLocation, t, pb.BackupTokenFile)
 }
 
 func (t *target) checkToken(ctx context.Context) error {

@@ -10,10 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func replaceManifest(t *testing.T, changed *Verified) {
+	require.NoError(t, changed.store.Delete(t.Context(), manifestName))
+	require.NoError(t, writeManifest(t.Context(), changed.store, changed.Manifest))
+}
+
 func TestRestoreAssumesMissingResultsInPerShardBackupOfEarlierRelease(t *testing.T) {
 	_, created := createVerifiedBackup(t)
 	created.Manifest.IsConsistent, created.Manifest.HasCheckedResults = false, true
-	require.NoError(t, writeManifest(t.Context(), created.store, created.Manifest))
+	replaceManifest(t, created)
 	path := filepath.Join(created.store.String(), manifestName)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -41,7 +46,8 @@ func TestResumedBackupOfEarlierReleaseMayLackResults(t *testing.T) {
 		unfinished, err := openUnfinishedBackup(t.Context(), directory, "cluster", CreateOptions{PerShard: true, Resume: true})
 		require.NoError(t, err)
 		require.NoError(t, unfinished.saveProgress(t.Context()))
-		require.NoError(t, unfinished.addPiece(t.Context(), Piece{}))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "empty.piece"), nil, fileMode))
+		require.NoError(t, unfinished.addPiece(t.Context(), Piece{File: "empty.piece"}))
 		manifest, err := unfinished.finish(t.Context())
 		unfinished.close()
 		require.NoError(t, err)

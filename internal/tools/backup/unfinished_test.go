@@ -23,7 +23,7 @@ func FuzzDecodeProgress(f *testing.F) {
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		backup := &unfinishedBackup{target: &target{Store: objectstore.Directory(directory)}}
-		if backup.decodeProgress(t.Context(), data, clusterID, false) != nil {
+		if pieces, err := backup.decodeProgress(data, clusterID, false); err != nil || backup.adoptPieces(t.Context(), pieces) != nil {
 			return
 		}
 		require.Equal(t, clusterID, backup.header.ClusterID)
