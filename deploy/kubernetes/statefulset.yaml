@@ -8,6 +8,8 @@ spec:
   replicas: 3
   # No node is ready without a majority, so all must start together. Updates still replace one at a time.
   podManagementPolicy: Parallel
+  # Readiness shows that one DNS cache has the pod's new address. Others can keep the old one for 30 s.
+  minReadySeconds: 30
   updateStrategy: {type: RollingUpdate}
   selector:
     matchLabels: {app.kubernetes.io/name: splitkv}

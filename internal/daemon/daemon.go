@@ -278,7 +278,7 @@ func (d *daemon) serve(ctx context.Context) error {
 // listMembers returns nil until the node has started, which can follow the return of JoinCluster.
 func (d *daemon) listMembers() []*pb.Node {
 	if started, err := d.admin.GetStartedNode(); err == nil {
-		return started.Directory().ListRegisteredNodes()
+		return started.ListDialBackMembers()
 	}
 	return nil
 }

@@ -61,13 +61,6 @@ func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
 	return raftgroup.HasQuorum(shard, func(member *pb.Replica) bool { return n.shared.Peers.IsLive(member.NodeID()) })
 }
 
-// SetDialBackFailure takes why other nodes cannot dial this one, or "" once they can.
-func (n *Node) SetDialBackFailure(failure string) {
-	if previous := n.dialBackFailure.Swap(&failure); (previous == nil || *previous == "") && failure != "" {
-		n.shared.Logger.Error("other nodes cannot dial the --advertise address, so this node gets no replica", "error", failure)
-	}
-}
-
 // GetLoad returns the node's current load.
 func (n *Node) GetLoad() *pb.NodeLoad {
 	resources := n.shared.Host.GetResourceSignals()

@@ -126,7 +126,7 @@ func TestLostQuorumFailsReadinessButNotLiveness(t *testing.T) {
 		code, body := fetchPath(t, cluster, 0, "/readyz?verbose")
 		return fmt.Sprint(code, " ", body)
 	}
-	waitForText(t, getReadiness, "200 [+]serving ok\n[+]leaders ok\n[+]caught_up ok\nok\n")
+	waitForText(t, getReadiness, "200 [+]serving ok\n[+]leaders ok\n[+]address ok\n[+]caught_up ok\nok\n")
 
 	require.NoError(t, cluster.Kill(1))
 	require.NoError(t, cluster.Kill(2))

@@ -128,6 +128,19 @@ func startClusterWithUndialableNode(t *testing.T) testCluster {
 	return cluster
 }
 
+func TestUndialableNodeIsNotReady(t *testing.T) {
+	t.Parallel()
+	cluster, httpAddress := startCluster(t, localcluster.Options{NodeCount: 1}), findFreeAddress(t)
+	startBackground(t, "node", "start", "--data-dir", newNodeDirectory(t, t.TempDir(), "unreachable"), "--machine", "unreachable",
+		"--listen", findFreeAddress(t), "--advertise", findFreeAddress(t), "--http-listen", httpAddress, "--join", cluster.Endpoints()[0])
+	waitUntil(t, "the status names the cause", func() bool {
+		return strings.Contains(cluster.mustRun("cluster", "status"), "cannot dial its --advertise address")
+	})
+	code, body := harness.FetchURL(t, "http://"+httpAddress+"/readyz", nil)
+	require.Equal(t, http.StatusServiceUnavailable, code)
+	require.Contains(t, body, "[-]address failed: other nodes cannot dial")
+}
+
 func TestPendingRepairWaitsForDialBack(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, startClusterWithUndialableNode(t).countReplicas(2))

@@ -59,6 +59,13 @@ func newReadinessChecks(options Options) healthChecks {
 			}
 			return nil
 		}},
+		{"address", func() error {
+			started, err := options.GetNode()
+			if err != nil {
+				return err
+			}
+			return started.CheckDialBack()
+		}},
 		{"caught_up", options.CheckCaughtUp},
 	}
 }
