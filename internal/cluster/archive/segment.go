@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,6 +23,8 @@ const (
 	logDirectory = "log/"
 	// A directory has the segments that end within groupEntryCount entries, because a file system can only list all of its files.
 	groupEntryCount = 1_000_000
+	// MaxUploadDelay is how long a node may take to upload the entries that a leader lacks, before they count as a gap.
+	MaxUploadDelay = 10 * time.Second
 )
 
 // SegmentName identifies the file of a shard's entries (After, Through].

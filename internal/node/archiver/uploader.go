@@ -28,7 +28,7 @@ const (
 	// While its own uploads are slow, the leader's probably are too, and a second copy would only delay them.
 	slowTakeoverTimeout = 5 * time.Minute
 	// Once the upload of missing entries has stalled for newBaseTimeout, the shard gets a new base. After gapTimeout they are given up.
-	newBaseTimeout, gapTimeout = takeoverTimeout + 2*uploadInterval, time.Minute
+	newBaseTimeout, gapTimeout = archive.MaxUploadDelay, time.Minute
 )
 
 // uploader is what a node remembers of one shard between steps.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,49 @@ type ReadOptions struct {
 	// AsOf points to the zero time for the archive's latest state.
 	AsOf           *time.Time
 	SpoolDirectory string
+
+	// unfinished has the archived states of the restores that ReadUnfinishedRestores has found.
+	unfinished []*archivedState
+}
+
+// archivedState is what a restore needs to read the same sections again. A base is named after its start, so one that
+// finishes later would be selected for the same time.
+type archivedState struct {
+	ClusterID string        `json:"cluster_id"`
+	Time      ids.Timestamp `json:"time_micros"`
+	// Bases has each one's time, shard and index.
+	Bases [][3]uint64 `json:"bases"`
+}
+
+// maxRecordedBaseCount keeps a marker within the size of a value.
+const maxRecordedBaseCount = 20_000
+
+// describeArchivedState returns nil unless b is a state of an archive.
+func (b *Verified) describeArchivedState() *archivedState {
+	if b.replayed == nil || len(b.replayed.Bases) > maxRecordedBaseCount {
+		return nil
+	}
+	state := &archivedState{ClusterID: b.Manifest.ClusterID, Time: b.replayed.Time}
+	for _, base := range b.replayed.Bases {
+		state.Bases = append(state.Bases, [3]uint64{uint64(base.Time), uint64(base.Shard), uint64(base.Index)})
+	}
+	return state
+}
+
+// ReadUnfinishedRestores makes Open select the bases with which a restore of the same state into store has begun.
+func (o *ReadOptions) ReadUnfinishedRestores(ctx context.Context, store Store) error {
+	for start := markerKeyPrefix; start != ""; {
+		page, err := scanPage(ctx, store, start, string(keys.PrefixEnd([]byte(markerKeyPrefix))), 1)
+		if err != nil {
+			return err
+		}
+		var marker markerValue
+		if len(page.Records) > 0 && json.Unmarshal(page.Records[0].Value, &marker) == nil && marker.Archive != nil {
+			o.unfinished = append(o.unfinished, marker.Archive)
+		}
+		start = page.NextStart
+	}
+	return nil
 }
 
 // Open returns the part of a backup or an archive that holds ranges. Its pieces are verified only as they are read, or by VerifyPieces.
@@ -57,6 +101,13 @@ func openArchive(ctx context.Context, location string, options ReadOptions, rang
 	replay := pointintime.Options{Ranges: ranges, SpoolDirectory: options.SpoolDirectory, ReportProgress: progress.add}
 	if !options.AsOf.IsZero() {
 		replay.Time = ids.Timestamp(max(options.AsOf.UnixMicro(), 1))
+	}
+	for _, state := range options.unfinished {
+		if state.ClusterID == source.ClusterID && state.Time == replay.Time && replay.Bases == nil {
+			for _, base := range state.Bases {
+				replay.Bases = append(replay.Bases, archive.BaseName{Time: ids.Timestamp(base[0]), Shard: ids.ShardID(base[1]), Index: ids.Index(base[2])})
+			}
+		}
 	}
 	progress.startPhase("replayed", 0)
 	state, err := pointintime.Replay(ctx, source, replay)

@@ -60,7 +60,7 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 	if err := run.recovery.readStartEpoch(ctx); err != nil {
 		return err
 	}
-	run.marker.value.RecoveryEpoch = run.recovery.startEpoch
+	run.marker.value.RecoveryEpoch, run.marker.value.Archive = run.recovery.startEpoch, b.describeArchivedState()
 	if err := run.takeOwnership(ctx); err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 }
 
 // getMarkerKey returns the key that exists while a restore of this backup is unfinished.
-func (b *Verified) getMarkerKey() string { return "\x00unfinished-restore/" + b.Manifest.SHA256 }
+func (b *Verified) getMarkerKey() string { return markerKeyPrefix + b.Manifest.SHA256 }
 
 // restoreRun is one command's part of a restore.
 type restoreRun struct {

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	markerKeyPrefix       = "\x00unfinished-restore/"
 	restoreMarkerVersion  = 2
 	minRestoreLoadTimeout = 5 * time.Second
 )
@@ -29,6 +30,8 @@ type markerValue struct {
 	LoadID string `json:"load_id"`
 	// RecoveryEpoch is the recoveryCheck.startEpoch of the first run.
 	RecoveryEpoch uint64 `json:"recovery_epoch,omitempty"`
+	// Archive is set if the backup is a state of one.
+	Archive *archivedState `json:"archive,omitempty"`
 }
 
 // restoreMarker is one run's hold on that key. It bounds how long the run's loads can apply, so that a

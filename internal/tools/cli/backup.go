@@ -164,6 +164,11 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 			if err := backup.CheckEmpty(ctx, store); err != nil && !*resume {
 				return classifyTransferError(err)
 			}
+			if *resume && readOptions.AsOf != nil {
+				if err := readOptions.ReadUnfinishedRestores(ctx, store); err != nil {
+					return classifyTransferError(err)
+				}
+			}
 			admin, err := options.dialAdmin()
 			if err != nil {
 				return err

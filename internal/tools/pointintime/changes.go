@@ -2,7 +2,6 @@ package pointintime
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -89,23 +88,31 @@ func (s *changeStore) Scan(span keys.Span, visit func(storeKey, row []byte) (mor
 	return rows.Close()
 }
 
-// changeWriter writes the changes of one lineage.
+// changeWriter writes the changes of one shard.
 type changeWriter struct {
-	store     *changeStore
-	rows      map[string][]byte
+	store *changeStore
+	// rows and deletions await a flush.
+	rows      map[string]pendingRow
+	deletions []keys.Range
 	byteCount int
-	deleted   keys.RangeSet
+	// deleted has the ranges of all flushed deletions.
+	deleted []keys.Range
+}
+
+type pendingRow struct {
+	row []byte
+	// earlierCount deletions precede the row.
+	earlierCount int
 }
 
 func (s *changeStore) newWriter() *changeWriter {
-	return &changeWriter{store: s, rows: map[string][]byte{}}
+	return &changeWriter{store: s, rows: map[string]pendingRow{}}
 }
 
 var recordSpan = keys.Range{}.RecordSpan()
 
 // applyEffects keeps the effects on ranges.
 func (w *changeWriter) applyEffects(effects []byte, ranges keys.RangeSet) (rowCount int, _ error) {
-	var deleteErr error
 	err := storage.RangeEffects(effects, func(storeKey, row []byte) {
 		rowCount++
 		key := keys.UserKey(storeKey)
@@ -113,26 +120,40 @@ func (w *changeWriter) applyEffects(effects []byte, ranges keys.RangeSet) (rowCo
 			key, _ = keys.DecodeIdempotencyKey(storeKey)
 		}
 		if ranges.Contains(key) {
-			w.rows[string(storeKey)] = bytes.Clone(row)
+			w.rows[string(storeKey)] = pendingRow{bytes.Clone(row), len(w.deletions)}
 			w.byteCount += rowOverheadBytes + len(storeKey) + len(row)
 		}
 	}, func(span keys.Span) {
 		for _, deleted := range ranges.Intersect(keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}.UserRange()) {
-			span, w.deleted = deleted.RecordSpan(), w.deleted.Add(deleted)
-			deleteErr = cmp.Or(deleteErr, w.flush(), w.store.database.DeleteRange(span.Start, span.End, pebble.NoSync))
+			w.deletions = append(w.deletions, deleted)
+			w.byteCount += rowOverheadBytes + len(deleted.Start) + len(deleted.End)
 		}
 	})
-	if err = cmp.Or(err, deleteErr); err == nil && w.byteCount >= batchBytes {
+	if err == nil && w.byteCount >= batchBytes {
 		err = w.flush()
 	}
 	return rowCount, err
 }
 
+// flush writes the union of the deletions, because Pebble takes quadratic time for those that overlap. The rows that survive them follow.
 func (w *changeWriter) flush() error {
 	batch := w.store.database.NewBatchWithSize(w.byteCount)
 	defer batch.Close()
-	for _, storeKey := range slices.Sorted(maps.Keys(w.rows)) {
-		row := w.rows[storeKey]
+	for _, deleted := range keys.NewRangeSet(w.deletions) {
+		span := deleted.RecordSpan()
+		if err := batch.DeleteRange(span.Start, span.End, nil); err != nil {
+			return err
+		}
+		w.deleted = append(w.deleted, deleted)
+	}
+	storeKeys := slices.Sorted(maps.Keys(w.rows))
+	w.dropDeletedRows(storeKeys)
+	for _, storeKey := range storeKeys {
+		pending, isKept := w.rows[storeKey]
+		if !isKept {
+			continue
+		}
+		row := pending.row
 		operation := batch.SetDeferred(len(storeKey), len(row))
 		copy(operation.Key, storeKey)
 		copy(operation.Value, row)
@@ -141,6 +162,28 @@ func (w *changeWriter) flush() error {
 		}
 	}
 	clear(w.rows)
-	w.byteCount = 0
+	w.deletions, w.byteCount = nil, 0
 	return batch.Commit(pebble.NoSync)
+}
+
+// dropDeletedRows takes the sorted keys of the rows. The last deletion that covers a row decides it, so each is visited once.
+func (w *changeWriter) dropDeletedRows(storeKeys []string) {
+	// skipCounts[i] rows from i on are decided.
+	skipCounts := make([]int, len(storeKeys)+1)
+	findUndecided := func(index int) int {
+		for ; skipCounts[index] > 0; index += skipCounts[index] {
+			skipCounts[index] += skipCounts[index+skipCounts[index]]
+		}
+		return index
+	}
+	for number, deleted := range slices.Backward(w.deletions) {
+		span := deleted.RecordSpan()
+		index, _ := slices.BinarySearch(storeKeys, string(span.Start))
+		end, _ := slices.BinarySearch(storeKeys, string(span.End))
+		for index = findUndecided(index); index < end; index = findUndecided(index) {
+			if skipCounts[index] = 1; w.rows[storeKeys[index]].earlierCount <= number {
+				delete(w.rows, storeKeys[index])
+			}
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package pointintime
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -66,7 +65,7 @@ func visitTxnChanges(encoded []byte, visit func(*statepb.TxnChange)) error {
 // pendingIntents are those that a state's keys have at its time.
 type pendingIntents struct {
 	table txntable.Table
-	homes keys.RangeSet
+	homes []keys.Range
 	// No intent's prepare is earlier than preparedAfter.
 	preparedAfter ids.Timestamp
 	// commits has zero for an attempt that had not committed.
@@ -81,7 +80,7 @@ func (p *pendingIntents) addIntents(history *txnHistory, ranges keys.RangeSet, a
 			continue
 		}
 		p.table.ApplyChange(&statepb.TxnChange{Intent: intent})
-		p.homes = p.homes.Add(keys.Range{Start: intent.Attempt.Home, End: keys.Successor(intent.Attempt.Home)})
+		p.homes = append(p.homes, keys.Range{Start: intent.Attempt.Home, End: keys.Successor(intent.Attempt.Home)})
 		if p.preparedAfter = min(p.preparedAfter, at.Add(-recentIntentAge)); !history.recent[getIntentKey(intent)] {
 			p.preparedAfter = 0
 		}
@@ -110,11 +109,10 @@ func (p *pendingIntents) findCommits(ctx context.Context, reader *reader, at ids
 	search.visit = func(_ position, command *statemachine.Command) error {
 		return visitTxnChanges(command.Entry.TxnChanges, addDecision)
 	}
-	selections, err := reader.selectBases(ctx, p.homes, at)
+	search.enterBase = func(_ *position, base archive.Selection) error { return visitTxnChanges(base.TxnTable, addDecision) }
+	selections, err := reader.selectBases(ctx, keys.NewRangeSet(p.homes), at)
 	if err == nil {
-		err = visitInParallel(ctx, selections, func(ctx context.Context, base archive.Selection) error {
-			return cmp.Or(visitTxnChanges(base.TxnTable, addDecision), search.traverseFromBase(ctx, base))
-		})
+		err = search.traverseBases(ctx, selections)
 	}
 	if err != nil {
 		return fmt.Errorf("find the decisions of unfinished transactions: %w", err)

@@ -62,7 +62,7 @@ func (l *LaterTxns) ReadLog(ctx context.Context) error {
 		ends, endTime = append(ends, piece.Descriptor{Start: last.shard.Start, End: last.shard.End, LastVersion: lastVersions[last.shard.Id]}), min(endTime, last.time)
 		return nil
 	}
-	if err = visitInParallel(ctx, selections, search.traverseFromBase); err == nil {
+	if err = search.traverseBases(ctx, selections); err == nil {
 		l.Ends, l.from = ends, max(l.from, endTime)
 	}
 	return err

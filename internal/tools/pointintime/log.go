@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -26,6 +25,8 @@ import (
 const (
 	// prefetchCount segments of a shard are read at once.
 	prefetchCount = 8
+	// parallelShardCount logs are read at once.
+	parallelShardCount = 8
 	// maxRelistCount bounds how often a shard's segments may be replaced between their listing and their read.
 	maxRelistCount = 8
 
@@ -34,6 +35,17 @@ const (
 
 // ErrNotArchived means that a time is outside the interval that the archive covers.
 var ErrNotArchived = errors.New("the time is not in the archive")
+
+// unreachedError is an ErrNotArchived that an earlier time avoids.
+type unreachedError struct {
+	reason string
+	// limit is the first time that has the same cause, as far as that is known.
+	limit ids.Timestamp
+}
+
+func (e *unreachedError) Error() string { return fmt.Sprintf("%v: %s", ErrNotArchived, e.reason) }
+
+func (e *unreachedError) Unwrap() error { return ErrNotArchived }
 
 // ErrGap means that a file is missing, or that the nodes had to drop entries that they could not upload.
 var ErrGap = fmt.Errorf("%w: the archive has a gap", piece.ErrCorrupt)
@@ -95,9 +107,13 @@ type position struct {
 	time   ids.Timestamp
 	// checksum is that of the entry, or zero if it is unknown.
 	checksum uint32
+	// isAfterMerge means that the position is the start of a merge's child, where another parent may arrive too.
+	isAfterMerge bool
+	// replayed is nil unless the traversal is a replay.
+	replayed *shardReplay
 }
 
-// traversal visits a lineage's entries, a parent's before its children's.
+// traversal visits the entries that follow some bases, each once, and a parent's before its children's. Its functions run concurrently.
 type traversal struct {
 	*reader
 	// Entries before from may be skipped. Each log is left at its first entry after until.
@@ -105,6 +121,10 @@ type traversal struct {
 	visit       func(position, *statemachine.Command) error
 	// visitEnd receives the last entry of each log that ends before that.
 	visitEnd func(context.Context, position) error
+	// These may be nil. enterBase may change the position. leaveShard precedes enterChild, which is called for each of the child's parents.
+	enterBase  func(*position, archive.Selection) error
+	leaveShard func(last position, hasChildren bool) error
+	enterChild func(child *position, parent position)
 }
 
 // refuseEnd returns why the keys of last cannot be restored to a later time.
@@ -115,30 +135,86 @@ func (r *reader) refuseEnd(ctx context.Context, last position) error {
 	if err != nil {
 		return err
 	} else if len(later) > 0 && later[0].Shard != last.shard.ShardID() { // A shard's own base can be ahead of its log.
-		return &GapError{last.shard.ShardID(), last.index + 1, later[0].Ranges[0], last.time, later[0].Time}
+		if isAwaited, err := r.isUploadAwaited(ctx, last, later[0].Shard, later[0].Index); err != nil || !isAwaited {
+			return cmp.Or(err, error(&GapError{last.shard.ShardID(), last.index + 1, later[0].Ranges[0], last.time, later[0].Time}))
+		}
 	}
-	return fmt.Errorf("%w: the log of keys %v ends at %s", ErrNotArchived, last.shard.Range(), FormatTime(last.time))
+	return &unreachedError{fmt.Sprintf("the log of keys %v ends at %s", last.shard.Range(), FormatTime(last.time)), last.time}
 }
 
-// traverseFromBase takes the shards in the order of their IDs, so the child of a merge is visited once, after both parents.
-func (t *traversal) traverseFromBase(ctx context.Context, base archive.Selection) error {
-	shard := &pb.Shard{Id: uint64(base.Shard), Start: base.GetRange().Start, End: base.GetRange().End}
-	for pending := map[uint64]position{shard.Id: {shard, base.Ranges, base.Index, base.Time, 0}}; len(pending) > 0; {
-		at := pending[slices.Min(slices.Collect(maps.Keys(pending)))]
-		delete(pending, at.shard.Id)
-		cutover, err := t.traverseShard(ctx, &at)
-		if err != nil {
-			return err
+// traverseBases proceeds in rounds, each of which takes the shards whose parents are done.
+func (t *traversal) traverseBases(ctx context.Context, bases []archive.Selection) error {
+	var pending []*position
+	for _, base := range bases {
+		at := &position{
+			shard:  &pb.Shard{Id: uint64(base.Shard), Start: base.GetRange().Start, End: base.GetRange().End},
+			ranges: base.Ranges, index: base.Index, time: base.Time,
 		}
-		for _, child := range cutover.Children {
-			next := pending[child.Id]
-			for _, inherited := range at.ranges.Intersect(child.Range()) {
-				next = position{child, next.ranges.Add(inherited), max(next.index, at.index, cutover.ChildIndex), max(next.time, at.time), 0}
-				pending[child.Id] = next
+		if pending = append(pending, at); t.enterBase != nil {
+			if err := t.enterBase(at, base); err != nil {
+				return err
 			}
 		}
 	}
+	for len(pending) > 0 {
+		var ready, waiting []*position
+		for _, at := range pending {
+			// An ancestor has a lower ID.
+			if at.isAfterMerge && slices.ContainsFunc(pending, func(other *position) bool {
+				return other.shard.Id < at.shard.Id && slices.ContainsFunc(other.ranges, at.shard.Range().Overlaps)
+			}) {
+				waiting = append(waiting, at)
+			} else {
+				ready = append(ready, at)
+			}
+		}
+		cutovers, err := t.traverseShards(ctx, ready)
+		if err != nil {
+			return err
+		}
+		for index, parent := range ready {
+			waiting = t.addChildren(waiting, *parent, cutovers[index])
+		}
+		pending = waiting
+	}
 	return nil
+}
+
+func (t *traversal) traverseShards(ctx context.Context, positions []*position) ([]archive.Cutover, error) {
+	cutovers := make([]archive.Cutover, len(positions))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelShardCount)
+	for index, at := range positions {
+		group.Go(func() (err error) {
+			if cutovers[index], err = t.traverseShard(ctx, at); err == nil && t.leaveShard != nil {
+				err = t.leaveShard(*at, len(cutovers[index].Children) > 0)
+			}
+			return err
+		})
+	}
+	return cutovers, group.Wait()
+}
+
+// addChildren appends to pending the children that have keys of parent, or adds those keys to a merge's child that it has.
+func (t *traversal) addChildren(pending []*position, parent position, cutover archive.Cutover) []*position {
+	for _, shard := range cutover.Children {
+		inherited := parent.ranges.Intersect(shard.Range())
+		if len(inherited) == 0 {
+			continue
+		}
+		child, isMerge := &position{shard: shard}, cutover.ChildIndex != 0
+		if index := slices.IndexFunc(pending, func(other *position) bool { return isMerge && other.shard.Id == shard.Id }); index >= 0 {
+			child = pending[index]
+		} else {
+			pending = append(pending, child)
+		}
+		child.ranges, child.isAfterMerge = keys.NewRangeSet(slices.Concat(child.ranges, inherited)), isMerge
+		child.index, child.time = max(child.index, parent.index, cutover.ChildIndex), max(child.time, parent.time)
+		if t.enterChild != nil {
+			t.enterChild(child, parent)
+		}
+	}
+	return pending
 }
 
 // traverseShard returns the shard's cutover, if it gets there.
@@ -157,13 +233,27 @@ func (t *traversal) traverseShard(ctx context.Context, at *position) (none archi
 			continue
 		case err != nil, at.time > t.until:
 			return none, err
-		case chain.AfterGap != nil:
-			return none, &GapError{at.shard.ShardID(), at.index + 1, at.shard.Range(), at.time, chain.AfterGap.Time}
-		case len(cutover.Children) == 0:
-			return none, t.visitEnd(ctx, *at)
+		case chain.AfterGap == nil && len(cutover.Children) > 0:
+			return cutover, nil
 		}
-		return cutover, nil
+		err = t.finishChain(ctx, *at, chain.AfterGap)
+		if errors.Is(err, ErrGap) { // The entries may have arrived since the listing.
+			if next, listErr := t.ListChain(ctx, at.shard.ShardID(), at.index, at.time); listErr == nil && next.Through > at.index {
+				continue
+			}
+		}
+		return none, err
 	}
+}
+
+// finishChain takes missing entries whose upload is awaited for the end of the log. afterGap may be nil.
+func (t *traversal) finishChain(ctx context.Context, last position, afterGap *archive.SegmentName) error {
+	if afterGap != nil {
+		if isAwaited, err := t.isUploadAwaited(ctx, last, afterGap.Shard, afterGap.After); err != nil || !isAwaited {
+			return cmp.Or(err, error(&GapError{last.shard.ShardID(), last.index + 1, last.shard.Range(), last.time, afterGap.Time}))
+		}
+	}
+	return t.visitEnd(ctx, last)
 }
 
 var errSegmentAbsent = fmt.Errorf("%w: a segment has disappeared", piece.ErrCorrupt)
@@ -223,11 +313,11 @@ func (t *traversal) visitCommands(at *position, commands []statemachine.Command)
 	return nil
 }
 
-// findLatestTime returns the latest time that the logs of all of ranges have passed.
+// findLatestTime returns the latest time before limit that the logs of all of ranges have passed.
 // An earlier time can need an earlier base, whose log may not have reached the later one yet.
-func (r *reader) findLatestTime(ctx context.Context, ranges keys.RangeSet) (ids.Timestamp, error) {
+func (r *reader) findLatestTime(ctx context.Context, ranges keys.RangeSet, limit ids.Timestamp) (ids.Timestamp, error) {
 	var mutex sync.Mutex
-	latest := endOfTime - 1
+	latest := limit - 1
 	search := &traversal{reader: r, from: endOfTime, visitEnd: func(_ context.Context, last position) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -238,21 +328,11 @@ func (r *reader) findLatestTime(ctx context.Context, ranges keys.RangeSet) (ids.
 		search.until = latest
 		selections, err := r.selectBases(ctx, ranges, latest)
 		if err == nil {
-			err = visitInParallel(ctx, selections, search.traverseFromBase)
+			err = search.traverseBases(ctx, selections)
 		}
 		if err != nil {
 			return 0, err
 		}
 	}
 	return latest, nil
-}
-
-func visitInParallel(ctx context.Context, selections []archive.Selection, visit func(context.Context, archive.Selection) error) error {
-	const parallelShardCount = 8
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelShardCount)
-	for _, selection := range selections {
-		group.Go(func() error { return visit(ctx, selection) })
-	}
-	return group.Wait()
 }

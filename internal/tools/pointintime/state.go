@@ -6,28 +6,23 @@ package pointintime
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/archive"
-	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/piece"
-	"github.com/finchline/splitkv/internal/shard/statemachine"
-	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // Options configures Replay.
 type Options struct {
-	// Time is zero for the latest that the archive has of all of Ranges.
+	// Time is zero for the latest to which all of Ranges can be restored.
 	Time   ids.Timestamp
 	Ranges keys.RangeSet
+	// Bases, if set, are the State.Bases of an earlier replay with this Time and Ranges, whose parts this one then repeats.
+	Bases []archive.BaseName
 	// SpoolDirectory defaults to the temporary directory.
 	SpoolDirectory string
 	// ReportProgress, if set, receives the rows and bytes of each replayed entry, from several goroutines.
@@ -39,6 +34,8 @@ type State struct {
 	Time ids.Timestamp
 	// Parts tile the ranges, in order.
 	Parts []Part
+	// Bases ascend by time.
+	Bases []archive.BaseName
 	// LastVersion is at least every version that a key has had.
 	LastVersion ids.Version
 	// LacksIdempotencyResults means that a base was taken without some that have not expired at Time.
@@ -49,93 +46,66 @@ type State struct {
 	intents pendingIntents
 	// loggedVersion is LastVersion without the versions that releases of intents assign.
 	loggedVersion ids.Version
-	// mutex guards the state during Replay.
-	mutex sync.Mutex
 }
 
 // Part is the keys that come from one piece of a base.
 type Part struct {
 	keys.Range
 	Piece piece.Descriptor
-	// deleted has the keys that range deletes have covered since the base.
+	// deleted has the keys, of all parts, that range deletes have covered since their bases.
 	deleted keys.RangeSet
 }
 
 // Replay reads and verifies the log that the state needs, but no piece. The caller closes the result.
 func Replay(ctx context.Context, source *archive.Archive, options Options) (*State, error) {
 	reader, err := newReader(ctx, source)
-	if err == nil && options.Time == 0 {
-		options.Time, err = reader.findLatestTime(ctx, options.Ranges)
-	}
 	if err != nil {
 		return nil, err
+	} else if options.Time != 0 {
+		state, _, err := replayAt(ctx, reader, options)
+		return state, err
 	}
-	selections, err := reader.selectBases(ctx, options.Ranges, options.Time)
+	// The latest time is the greatest that a replay accepts. Only a replay finds the transactions' homes, and the half restored keys.
+	for needed, limit := options.Ranges, endOfTime; ; {
+		if options.Time, err = reader.findLatestTime(ctx, needed, limit); err != nil {
+			return nil, err
+		}
+		state, homes, err := replayAt(ctx, reader, options)
+		unreached, isUnreached := errors.AsType[*unreachedError](err)
+		if !isUnreached {
+			return state, err
+		}
+		needed, limit = keys.NewRangeSet(slices.Concat(needed, homes)), min(unreached.limit, options.Time)
+	}
+}
+
+// replayAt returns, if it cannot find their decisions, the homes of the state's intents.
+func replayAt(ctx context.Context, reader *reader, options Options) (_ *State, homes []keys.Range, err error) {
+	baseReader := *reader
+	if len(options.Bases) > 0 {
+		baseReader.baseNames = options.Bases
+	}
+	selections, err := baseReader.selectBases(ctx, options.Ranges, options.Time)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state := &State{Time: options.Time, reader: reader, intents: pendingIntents{preparedAfter: endOfTime}}
 	if state.changes, err = openChangeStore(options.SpoolDirectory); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	err = visitInParallel(ctx, selections, func(ctx context.Context, base archive.Selection) error {
-		return state.replayLineage(ctx, base, options.ReportProgress)
-	})
-	if err == nil {
-		err = state.intents.findCommits(ctx, reader, state.Time)
+	if err := state.replayLogs(ctx, selections, options.ReportProgress); err != nil {
+		return nil, nil, errors.Join(err, state.Close())
 	}
-	if err != nil {
-		return nil, errors.Join(err, state.Close())
+	if err := state.intents.findCommits(ctx, reader, state.Time); err != nil {
+		return nil, state.intents.homes, errors.Join(err, state.Close())
 	}
 	for _, commit := range state.intents.commits {
 		state.loggedVersion = max(state.loggedVersion, ids.Version(commit.Version))
 	}
 	state.LastVersion = state.loggedVersion + ids.Version(state.intents.table.GetStats().LockCount)
 	slices.SortFunc(state.Parts, func(a, b Part) int { return bytes.Compare(a.Start, b.Start) })
-	return state, nil
+	return state, nil, nil
 }
 
 // Close deletes the temporary database.
 func (s *State) Close() error { return s.changes.close() }
-
-func (s *State) replayLineage(ctx context.Context, base archive.Selection, reportProgress func(rowCount, byteCount int)) error {
-	table, err := txntable.Decode(base.TxnTable)
-	if err != nil {
-		return fmt.Errorf("%s: %w", base, err)
-	}
-	// Children own different keys, so they can share their parent's table.
-	txns, writer, lastVersion := newTxnHistory(table), s.changes.newWriter(), base.Pieces[0].LastVersion
-	replay := &traversal{reader: s.reader, until: s.Time, visitEnd: s.reader.refuseEnd}
-	replay.visit = func(at position, command *statemachine.Command) error {
-		lastVersion = max(lastVersion, command.Entry.LastVersion)
-		if err := txns.applyCommand(command, s.Time.Sub(at.time)); err != nil {
-			return err
-		}
-		return command.Entry.ApplyEffects(func(effects []byte) error {
-			rowCount, err := writer.applyEffects(effects, at.ranges)
-			if reportProgress != nil {
-				reportProgress(rowCount, len(effects))
-			}
-			return err
-		})
-	}
-	if err := cmp.Or(replay.traverseFromBase(ctx, base), writer.flush()); err != nil {
-		return err
-	}
-	for _, replayed := range base.Ranges {
-		if kv.CheckRestored(txns.applied.GetTable(), replayed) != nil {
-			return fmt.Errorf("%w: keys of %v were half restored at %s", ErrNotArchived, replayed, FormatTime(s.Time))
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.loggedVersion = max(s.loggedVersion, lastVersion)
-	s.intents.addIntents(txns, base.Ranges, s.Time)
-	for _, stored := range base.Pieces {
-		s.LacksIdempotencyResults = s.LacksIdempotencyResults || stored.LacksIdempotencyResults && s.Time.Sub(base.Time) < pb.IdempotencyWindow
-		for _, part := range base.Ranges.Intersect(stored.GetRange()) {
-			s.Parts = append(s.Parts, Part{Range: part, Piece: stored, deleted: writer.deleted.Intersect(part)})
-		}
-	}
-	return nil
-}
