@@ -98,11 +98,25 @@ after a truncation would cover some reboots, but every leader that is killed dur
 
 **Cost.** One more CRC-32C of each applied entry, which was not measured, and 6 bytes in each stored state.
 
+## Fourth fix: ask a leader of 7502f6a for the entries
+
+This file used to argue that no change to the upgraded node could help beside voters of 7502f6a, because they say nothing about their entries' data. A model that checked the argument
+found it wrong for a *leader* of that release: it sends the entries themselves to a follower that rejects its append. Both cases of the expected-failure test had such a leader.
+
+A replica whose log ends with its own uncommitted proposals now rejects an append without a checksum that would confirm them, with its commit index as the hint. The existing
+comparison of overlapping entries then proves the restore, or confirms the proposals. No copy is deleted without proof, unless the answer is a snapshot at one of those entries.
+After 16 rejections it accepts, because Raft ignores a rejection below what an earlier process has acknowledged. A commit hint of 7502f6a is still accepted unchecked, since an election may need it.
+
+**Tests.** The cases "released peers, reboot" and "released peer has only the forgotten entries" of `TestResumedLeaderDiscardsItsUncommittedEntries`, which passed on 30 seeds, and
+`TestProposalsAreRequestedFromLeaderThatSendsNoChecksum`.
+
+**Cost.** Only under a leader of 7502f6a: a deposed leader with uncommitted entries takes one more round trip to follow, or a snapshot if that leader has truncated them. Neither was measured.
+
 ## What remains
 
 A resumed leader and a follower without evidence form a majority, and commit. [No node can detect that](bug-limit-3-undetected-old-disks.md#what-no-node-can-detect).
 A voter that returns later with other committed entries refuses their appends where the checksums differ, but cannot undo the loss.
 
-Beside voters of 7502f6a, a resumed leader keeps divergent entries if it reboots before it is told, or first meets a peer that has only the forgotten entries, as on
-7502f6a itself. Those voters elect it without a word about their entries' data, so no change to the upgraded node can prevent it; finishing the upgrade does.
-`TestKnownBugResumedLeaderBesideReleasedPeersWithoutProof` shows both, by removing the checksums from messages.
+Beside voters of 7502f6a, a resumed leader keeps divergent entries if no peer has proof of the restore, and its longer log wins the election, as after a power loss of both peers.
+Followers of that release say nothing about their entries' data. The node cannot stand aside either: with the same IDs in every message, its log may hold the only
+copy of an acknowledged write, because one peer's disk may be old. Finishing the upgrade ends this. `TestKnownBugResumedLeaderBesideReleasedPeersWithoutProof` shows it, by removing the checksums from messages.

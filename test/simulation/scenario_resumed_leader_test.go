@@ -237,10 +237,12 @@ func TestResumedLeaderDiscardsItsUncommittedEntries(t *testing.T) {
 
 		"peers have truncated the forgotten entries": {writeCount: 60, endLeader: reboot, truncatesPeers: true},
 
-		"released peers":                        {hasReleasedPeers: true, writeCount: 60},
-		"released peers, a voter down":          {hasReleasedPeers: true, writeCount: 60, isVoterDown: true},
-		"released peers, restart":               {hasReleasedPeers: true, writeCount: 60, endLeader: (*Machine).Kill},
-		"released peers, restart, a voter down": {hasReleasedPeers: true, writeCount: 60, endLeader: (*Machine).Kill, isVoterDown: true},
+		"released peers":                               {hasReleasedPeers: true, writeCount: 60},
+		"released peers, a voter down":                 {hasReleasedPeers: true, writeCount: 60, isVoterDown: true},
+		"released peers, restart":                      {hasReleasedPeers: true, writeCount: 60, endLeader: (*Machine).Kill},
+		"released peers, restart, a voter down":        {hasReleasedPeers: true, writeCount: 60, endLeader: (*Machine).Kill, isVoterDown: true},
+		"released peers, reboot":                       {hasReleasedPeers: true, writeCount: 60, endLeader: reboot},
+		"released peer has only the forgotten entries": {hasReleasedPeers: true, writeCount: 60, isOtherUninformed: true, reachesOnlyOther: true},
 	} {
 		for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
 			runParallel(t, fmt.Sprint(name, "/seed=", seed), func(t *testing.T) {
@@ -251,18 +253,30 @@ func TestResumedLeaderDiscardsItsUncommittedEntries(t *testing.T) {
 	}
 }
 
-// Nodes of 7502f6a tell nothing of their entries' data, so only their rounds and positions can prove a restore.
+// Only a leader of 7502f6a tells anything of its entries' data, and here the resumed node's longer log wins the election.
 func TestKnownBugResumedLeaderBesideReleasedPeersWithoutProof(t *testing.T) {
 	t.Parallel()
-	for name, restore := range map[string]leaderRestore{
-		"leader reboots": {hasReleasedPeers: true, writeCount: 60, endLeader: reboot},
-		"first peer has only the forgotten entries": {hasReleasedPeers: true, writeCount: 60, isOtherUninformed: true, reachesOnlyOther: true},
-	} {
-		runParallel(t, name, func(t *testing.T) {
-			values := newScenario(t, *firstSeed, restore.listOptions()).restoreLeader(restore)
-			knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"), fmt.Sprint("the leaders read ", values))
-		})
-	}
+	restore := leaderRestore{hasReleasedPeers: true, writeCount: 60, cutsAllPower: true}
+	values := newScenario(t, *firstSeed, restore.listOptions()).restoreLeader(restore)
+	knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"), fmt.Sprint("the leaders read ", values))
+}
+
+// The resumed leader and the voter that has not heard from it since are in the same state as after a mere suspension.
+func TestKnownBugUnreportedRestoreBesideUninformedVoter(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, *firstSeed, nil)
+	snapshot := s.snapshotLeader()
+	s.Network.Isolate(s.other)
+	s.executeThrough(s.leader, NewPut(leftKey, "1"))
+	s.leader.LosePower(false)
+	s.follower.Kill()
+	s.Network.Heal()
+	s.resumeLeader(snapshot, leaderRestore{})
+	s.RunFor(5 * time.Second)
+	read := snapshot.sendOnce(snapshot.leader, NewGet(leftKey))
+	s.RunFor(time.Second)
+	records := read.Response.GetRecords()
+	knownbugs.ExpectFailure(t, "LOSS-86", len(records) == 1 && string(records[0].Value) == "0", fmt.Sprint("the resumed node answered ", read.Response))
 }
 
 func TestReplicaKnowsChecksumOfItsSnapshotsEntry(t *testing.T) {

@@ -28,7 +28,15 @@ type LogMatcher struct {
 	Log Log
 	// LedTerm is the last term in which the replica led, in any process.
 	LedTerm ids.Term
+	// matched is the last proposal whose data a peer has confirmed.
+	matched ids.EntryID
+	// requestCount counts the results of RequestEntries since the log had requestEntry as its last entry.
+	requestCount int
+	requestEntry ids.EntryID
 }
+
+// maxRequestCount bounds the requests for the same entries. A leader ignores those that an earlier process has acknowledged.
+const maxRequestCount = 16
 
 // Action is what a replica does with a message.
 type Action int
@@ -44,6 +52,9 @@ const (
 	DiscardEntries
 	// RecoverNode is DiscardEntries with proof that the local node was restored, so all its replicas recover.
 	RecoverNode
+	// RequestEntries rejects an append that has no checksum, as if the log ended at its commit index.
+	// Its sender, of v0.4.0, then sends its own copies of the replica's uncommitted proposals, which can be compared.
+	RequestEntries
 )
 
 // DescribeEntry returns the checksum that message must carry, or nil. unlogged are the entries that the log is about to get.
@@ -93,11 +104,14 @@ func (m *LogMatcher) CheckMessage(message *peerpb.ReplicaMessage, commit ids.Ind
 		}
 	}
 	if remote == nil {
-		return AcceptMessage, nil
+		return m.checkMessageWithoutChecksum(message.Raft, commit), nil
 	}
 	local := m.readChecksum(ids.EntryID{Term: ids.Term(remote.Term), Index: ids.Index(remote.Index)})
 	isUncommitted, isProposer := ids.Index(remote.Index) > commit, ids.Term(remote.Term) == m.LedTerm
 	messageType := raftpb.MessageType(message.Raft.GetType())
+	if isProposer && local != nil && local.EqualVT(remote) && !local.IsTruncated && !m.isMatched(remote.Term, remote.Index) {
+		m.matched = ids.EntryID{Term: m.LedTerm, Index: ids.Index(remote.Index)}
+	}
 	switch {
 	case local == nil || local.IsTruncated || local.Checksum == remote.Checksum: // An empty entry begins its term, and replaces none.
 		return AcceptMessage, local
@@ -116,6 +130,35 @@ func (m *LogMatcher) CheckMessage(message *peerpb.ReplicaMessage, commit ids.Ind
 		return DropMessage, local
 	}
 	return ReportConflict, local
+}
+
+func (m *LogMatcher) isMatched(term, index uint64) bool {
+	return ids.Term(term) == m.matched.Term && ids.Index(index) <= m.matched.Index
+}
+
+// isUncheckedProposal reports whether the log ends with uncommitted proposals, and has one with term and index that no peer has confirmed.
+func (m *LogMatcher) isUncheckedProposal(term, index uint64, commit ids.Index) bool {
+	last := m.Log.LastEntry()
+	return ids.Term(term) == m.LedTerm && last.Term == m.LedTerm && commit < ids.Index(index) && ids.Index(index) <= last.Index && !m.isMatched(term, index)
+}
+
+func (m *LogMatcher) checkMessageWithoutChecksum(message *peerpb.Raft, commit ids.Index) Action {
+	if raftpb.MessageType(message.GetType()) != raftpb.MsgApp || ids.Term(message.Term) <= m.LedTerm ||
+		!m.isUncheckedProposal(message.LogTerm, message.Index, commit) {
+		return AcceptMessage
+	}
+	if last := m.Log.LastEntry(); m.requestEntry != last {
+		m.requestEntry, m.requestCount = last, 0
+	}
+	if m.requestCount++; m.requestCount > maxRequestCount {
+		return AcceptMessage
+	}
+	return RequestEntries
+}
+
+// IsUncheckedSnapshot reports whether a snapshot at entry, without a checksum, answers RequestEntries, and would make Raft commit those proposals.
+func (m *LogMatcher) IsUncheckedSnapshot(entry ids.EntryID, commit ids.Index) bool {
+	return m.requestEntry == m.Log.LastEntry() && m.isUncheckedProposal(uint64(entry.Term), uint64(entry.Index), commit)
 }
 
 // FindLastRetainedEntry returns the last entry that is at most at index commit, or precedes discardedTerm.

@@ -104,3 +104,28 @@ func TestDiscardRetainsCommittedEntriesAndEarlierTerms(t *testing.T) {
 	require.Equal(t, ids.EntryID{Term: 2, Index: 3}, matcher.FindLastRetainedEntry(2, 3))
 	require.Equal(t, ids.EntryID{Term: 1, Index: 1}, matcher.FindLastRetainedEntry(2, 0))
 }
+
+func TestProposalsAreRequestedFromLeaderThatSendsNoChecksum(t *testing.T) {
+	const commit = 2
+	newAppend := func(previousIndex uint64, entries ...*peerpb.Entry) *peerpb.ReplicaMessage {
+		return &peerpb.ReplicaMessage{Raft: &peerpb.Raft{Type: int32(raftpb.MsgApp), Term: 3, LogTerm: 2, Index: previousIndex, Entries: entries}}
+	}
+	requireAction := func(m *LogMatcher, expected Action, message *peerpb.ReplicaMessage) {
+		t.Helper()
+		action, _ := m.CheckMessage(message, commit)
+		require.Equal(t, expected, action)
+	}
+	requireAction(&LogMatcher{Log: testLog, LedTerm: 1}, AcceptMessage, newAppend(4))
+
+	m := &LogMatcher{Log: testLog, LedTerm: 2}
+	require.False(t, m.IsUncheckedSnapshot(testLog.LastEntry(), commit))
+	requireAction(m, RequestEntries, newAppend(4))
+	require.True(t, m.IsUncheckedSnapshot(testLog.LastEntry(), commit))
+	requireAction(m, RecoverNode, newAppend(commit, &peerpb.Entry{Term: 2, Index: 3, Data: otherData}))
+	requireAction(m, AcceptMessage, newAppend(commit, &peerpb.Entry{Term: 2, Index: 3, Data: localData}))
+	requireAction(m, AcceptMessage, newAppend(3))
+	for range maxRequestCount - 1 {
+		requireAction(m, RequestEntries, newAppend(4))
+	}
+	requireAction(m, AcceptMessage, newAppend(4))
+}

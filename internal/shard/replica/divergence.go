@@ -48,21 +48,34 @@ func (r *Replica) checkLogsMatch(from ids.NodeID, message *peerpb.ReplicaMessage
 	case recovery.DropMessage:
 	case recovery.ReportConflict:
 		g.send(ids.ReplicaID(message.FromReplicaId), &peerpb.ReplicaMessage{EntryChecksum: local, IsConflict: true})
+	case recovery.RequestEntries:
+		g.send(ids.ReplicaID(message.FromReplicaId), &peerpb.ReplicaMessage{Raft: &peerpb.Raft{
+			Type: int32(raftpb.MsgAppResp), Term: message.Raft.Term, Index: message.Raft.Index, Reject: true, RejectHint: uint64(g.commit),
+			Applied: uint64(r.applied.Entry.Index), Recovering: r.recovery.isActive(),
+		}})
 	case recovery.RecoverNode, recovery.DiscardEntries:
 		if action == recovery.RecoverNode {
 			r.shared.Host.ReportRestore(from)
 		}
-		r.returnToFollower()
-		r.recovery.restart()
-		r.processBatch()
-		g.stopAndDiscard(ids.Term(local.Term))
+		r.discardAndRecover(ids.Term(local.Term))
 	}
 	return false
+}
+
+func (r *Replica) discardAndRecover(term ids.Term) {
+	r.returnToFollower()
+	r.recovery.restart()
+	r.processBatch()
+	r.group.stopAndDiscard(term)
 }
 
 // checkSnapshotMatches is checkLogsMatch for a snapshot. If the log has its entry's ID, Raft would commit the log instead.
 func (r *Replica) checkSnapshotMatches(installation *Installation) bool {
 	state, offer := installation.State, installation.Offer
+	if g := r.group; state.EntryChecksum == 0 && ids.Term(offer.LeaderTerm) > state.Entry.Term && g.matcher.IsUncheckedSnapshot(state.Entry, g.commit) {
+		r.discardAndRecover(state.Entry.Term)
+		return false
+	}
 	return state.EntryChecksum == 0 || r.checkLogsMatch(installation.From, &peerpb.ReplicaMessage{
 		FromReplicaId: offer.FromReplicaId, Raft: &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: offer.LeaderTerm},
 		EntryChecksum: &peerpb.EntryChecksum{Term: uint64(state.Entry.Term), Index: uint64(state.Entry.Index), Checksum: state.EntryChecksum},
