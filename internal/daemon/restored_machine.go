@@ -19,6 +19,9 @@ func readMachineGeneration(config Config) machineGeneration {
 	counter, err := vmclock.Open(config.VMClockPath)
 	if err == nil {
 		config.Logger.Info("the hypervisor reports restores from snapshots", "device", config.VMClockPath)
+	} else if vmclock.IsWithheld(err, os.DirFS("/sys")) {
+		config.Logger.Warn("the kernel has a device that can report restores from snapshots, but the node cannot open it; "+
+			"grant access, or never resume this machine from a snapshot", "error", err)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Info("the node cannot read the hypervisor's reports of restores from snapshots", "error", err)
 	}

@@ -3,7 +3,9 @@
 package vmclock
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -54,6 +56,13 @@ func Open(path string) (*Counter, error) {
 		return nil, err
 	}
 	return &Counter{p}, nil
+}
+
+// IsWithheld reports whether err, from Open, means that the kernel has the device, but
+// that the process lacks permission, or runs in a container without its file.
+func IsWithheld(err error, sysfs fs.FS) bool {
+	_, statErr := fs.Stat(sysfs, "class/misc/vmclock0")
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) && statErr == nil
 }
 
 // GetGeneration is one load from memory. An aligned word needs no check of the page's sequence lock.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -49,4 +50,10 @@ func BenchmarkGetGeneration(b *testing.B) {
 	for b.Loop() {
 		counter.GetGeneration()
 	}
+}
+
+func TestMissingFileIsWithheldOnlyIfKernelHasDevice(t *testing.T) {
+	_, err := Open(filepath.Join(t.TempDir(), "vmclock0"))
+	require.True(t, IsWithheld(err, fstest.MapFS{"class/misc/vmclock0/dev": {}}))
+	require.False(t, IsWithheld(err, fstest.MapFS{"class/misc/fuse/dev": {}}))
 }
