@@ -21,5 +21,11 @@ A start takes the rest of its range's transactions, usually one commit, once for
 
 ## Found on the way
 
+Two more ways in which existing records differed from a read:
+
+- After an outage of 7 s, they held a record 4.7 s after its expiry, since log time had stood still. The auditor's checker showed it once its exemption for existing records was gone.
+  A start now waits until log time is within 0.5 s of the read time (`TestWatchBeginsWithoutRecordThatExpiredDuringOutage`).
+- They lacked a record that was due to expire under a transaction's condition, which no reader may see as absent. A start waits for such a lock (`TestWatchStartWaitsForLockOfExpiringRecord`; by reading).
+
 A new leader chose whether to scan for TTLs before it had applied the entries of earlier terms. If those had the shard's first TTL, no watch got that expiry.
 `TestWatchMarkWaitsForExpiry/new_leader` showed it.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,4 +111,40 @@ func TestUnservableCursorsAreRefusedAndDelayNoOtherWatch(t *testing.T) {
 			s.Equal(codes.OutOfRange, status.Code(w.Err), "%v", w.Err)
 		}
 	}, withNodeCount(4), withUniformDisks)
+}
+
+func TestWatchBeginsWithoutRecordThatExpiredDuringOutage(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.establishWatch(s.leader, &pb.WatchRequest{}).Disconnect()
+		s.executeThrough(s.leader, newPutIfAbsent("p01#hold", "held", time.Second))
+		s.rebootAll()
+		s.RunFor(3 * time.Second)
+		s.startAll()
+		var watchers []*Watcher
+		for _, m := range s.Machines {
+			watchers = append(watchers, s.openWatch(m, newPartitionWatch("p01#hold", true)))
+		}
+		checkWatchers(s.Cluster, watchers...)
+		for _, w := range watchers {
+			s.False(slices.ContainsFunc(w.Events, func(event *pb.WatchEvent) bool {
+				return event.Kind == pb.WatchEvent_KIND_EXISTING && string(event.Record.Key) == "p01#hold"
+			}))
+		}
+	})
+}
+
+// The transaction commits on the condition that the record exists, so nobody may have seen it absent.
+func TestWatchStartWaitsForLockOfExpiringRecord(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		s.executeTxn(newPutIfAbsent(rightSeat, "hold", 100*time.Millisecond))
+		checkout, resume := s.prepareTxn(addOperations(newCheckout("first", homeSeat), newCheck(pb.Condition_KIND_PRESENT, rightSeat)))
+		s.RunFor(600 * time.Millisecond)
+		w := s.openWatch(s.other, newPartitionWatch(rightSeat, true))
+		s.RunFor(200 * time.Millisecond)
+		s.False(w.IsEstablished)
+		resume()
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, checkout)
+		s.True(s.RunUntil(func() bool { return w.IsEstablished }, 300*time.Millisecond))
+		w.Disconnect()
+	})
 }

@@ -37,6 +37,8 @@ type watchQuery struct {
 	deadline time.Duration
 	// isConfirmed means that the replica has applied all that was committed before the query.
 	isConfirmed bool
+	// readTime is the time with which a read would then have been served.
+	readTime ids.Timestamp
 	// A start waits for the intents of barrier, which is nil until it is confirmed and leased, until holdEnd.
 	barrier *peerpb.WatchBarrier
 	holdEnd time.Duration
@@ -72,6 +74,10 @@ func (w *watchQueries) requestBarrier(q *watchQuery) bool {
 	barrier := func(index ids.Index) {
 		if q.isConfirmed = index != 0; !q.isConfirmed {
 			q.deadline = 0
+		} else if r.leader != nil {
+			q.readTime = r.leader.reads.getReadTime()
+		} else if r.followerReads != nil {
+			q.readTime = r.followerReads.readTime
 		}
 	}
 	if r.leader != nil {

@@ -9,13 +9,19 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/changefeed"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // A start waits, as a read does, for the write intents that its range has at its read barrier and under
 // its lease. Their transactions may have been acknowledged, and before the lease, later writes may have passed them.
 
-// A replica holds a start until the first such intent has maxStartHold of age. Then the watcher's node asks again.
-const maxStartHold = 20 * time.Millisecond
+const (
+	// A replica holds a start until the first such intent has maxStartHold of age. Then the watcher's node asks again.
+	maxStartHold = 20 * time.Millisecond
+	// Existing records expire by log time, which stands still in an idle or unavailable shard.
+	// A start waits while that is over maxLogTimeLag behind. Its renewal brings an entry.
+	maxLogTimeLag = watchRenewalInterval + 100*time.Millisecond
+)
 
 func (w *watchQueries) requestLease(q *watchQuery) {
 	if needed, isLeased := findLeasedRange(&w.replica.applied.Applied, q.WatchQuery); !isLeased {
@@ -34,6 +40,9 @@ func (w *watchQueries) serveStart(q *watchQuery) bool {
 	r, applied := w.replica, &w.replica.applied
 	part, isLeased := findLeasedRange(&applied.Applied, q.WatchQuery)
 	if !isLeased || !q.isConfirmed || applied.IsFrozen() {
+		return false
+	}
+	if q.Kind == peerpb.WatchQuery_KIND_START_WITH_RECORDS && applied.LogTime < min(applied.LatestExpiry, q.readTime.Add(-maxLogTimeLag)) {
 		return false
 	}
 	isFirstCheck, now := q.barrier == nil, r.shared.Runtime.Elapsed()
@@ -56,9 +65,12 @@ func (w *watchQueries) serveStart(q *watchQuery) bool {
 	if now < q.holdEnd {
 		return false
 	}
-	holders := applied.Txns.FindPendingWrites(part, through, math.MaxInt).NewFailure().LockHolders
-	q.done(&peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_LOCKED, Barrier: q.barrier, LockHolders: holders})
+	q.refuseLocked(applied.Txns.FindPendingWrites(part, through, math.MaxInt))
 	return true
+}
+
+func (q *watchQuery) refuseLocked(blockers txntable.Blockers) {
+	q.done(&peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_LOCKED, Barrier: q.barrier, LockHolders: blockers.NewFailure().LockHolders})
 }
 
 // readStart runs on the apply queue, which has the state that matches a snapshot.
@@ -71,6 +83,8 @@ func (w *watchQueries) readStart(q *watchQuery) {
 		q.done(&peerpb.WatchReply{})
 	} else if q.Kind == peerpb.WatchQuery_KIND_START {
 		q.done(reply)
+	} else if blockers := a.Txns.FindPostponedExpiries(keys.Range{Start: reply.Start, End: reply.End}, a.LogTime); len(blockers) > 0 {
+		q.refuseLocked(blockers)
 	} else if snapshot, err := a.store.Snapshot(); err != nil {
 		q.done(&peerpb.WatchReply{})
 	} else {
