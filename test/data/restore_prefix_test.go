@@ -109,7 +109,7 @@ func (s hookedStore) Submit(request *pb.Request, timeout time.Duration, done fun
 	s.Client.Submit(request, timeout, done)
 }
 
-func replaceSeats(t *testing.T, store hookedStore, directory string, resume bool) error {
+func replaceSeats(t *testing.T, store backup.LineStore, directory string, resume bool) error {
 	replacement, err := backup.NewReplacement(t.Context(), store, backup.ReplaceOptions{
 		Ranges: keys.RangeSet{{Start: []byte("seat/"), End: []byte("seat0")}}, Resume: resume, Notify: func(string) {},
 	})
@@ -129,8 +129,8 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 	store, seats := connect(t, cluster.Endpoints()...), []string{"seat/a", "seat/b"}
 	loadKeys(t, store, "free", seats...)
 	directory := createBackup(t, cluster)
-	// Each of the seven actions goes to two shards. The fifth step sets the first fence.
-	for suspendedStep := 6; suspendedStep <= 14; suspendedStep++ {
+	// Each of the eight actions goes to two shards. The fifth step sets the first fence.
+	for suspendedStep := 6; suspendedStep <= 16; suspendedStep++ {
 		loadKeys(t, store, "bad", seats...)
 		stepCount, isSuspended, mayContinue, result := new(atomic.Int64), make(chan struct{}), make(chan struct{}), make(chan error)
 		go func() {
@@ -143,7 +143,7 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 		}()
 		<-isSuspended
 		expected := map[string]string{"seat/a": "free", "seat/b": "free"}
-		if _, err := store.Put(t.Context(), "seat/a", []byte("held")); suspendedStep < 14 {
+		if _, err := store.Put(t.Context(), "seat/a", []byte("held")); suspendedStep < 16 {
 			requireRestoring(t, err)
 		} else {
 			require.NoError(t, err)
@@ -155,7 +155,7 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 		require.Equal(t, expected, readValues(t, store), "step %d", suspendedStep)
 		loadKeys(t, store, "sold", seats...)
 		close(mayContinue)
-		if err := <-result; suspendedStep < 13 {
+		if err := <-result; suspendedStep < 15 {
 			require.ErrorIs(t, err, backup.ErrInUse)
 		}
 		require.Equal(t, map[string]string{"seat/a": "sold", "seat/b": "sold"}, readValues(t, store), "step %d", suspendedStep)

@@ -516,29 +516,43 @@ const (
 	RestoreStep_ACTION_RELEASE RestoreStep_Action = 6
 	// Sets is_loaded in the run's cleared fences.
 	RestoreStep_ACTION_MARK_LOADED RestoreStep_Action = 7
+	// The rest need cluster version 4.
+	// Follows the clear, and records the transactions and the idempotency results that it may have undone.
+	RestoreStep_ACTION_RECORD_REPLACEMENT RestoreStep_Action = 8
+	// For a restore into an empty cluster, which sets no fence. From now on, a load skips and counts as a conflict each absent
+	// key that another request has written or deleted, if the ID of its mark starts with the big-endian restore_id.
+	RestoreStep_ACTION_GUARD RestoreStep_Action = 9
+	// Ends that.
+	RestoreStep_ACTION_UNGUARD RestoreStep_Action = 10
 )
 
 // Enum value maps for RestoreStep_Action.
 var (
 	RestoreStep_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "ACTION_READ",
-		2: "ACTION_TAKE_OVER",
-		3: "ACTION_FENCE",
-		4: "ACTION_CLEAR",
-		5: "ACTION_LOAD",
-		6: "ACTION_RELEASE",
-		7: "ACTION_MARK_LOADED",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "ACTION_READ",
+		2:  "ACTION_TAKE_OVER",
+		3:  "ACTION_FENCE",
+		4:  "ACTION_CLEAR",
+		5:  "ACTION_LOAD",
+		6:  "ACTION_RELEASE",
+		7:  "ACTION_MARK_LOADED",
+		8:  "ACTION_RECORD_REPLACEMENT",
+		9:  "ACTION_GUARD",
+		10: "ACTION_UNGUARD",
 	}
 	RestoreStep_Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED": 0,
-		"ACTION_READ":        1,
-		"ACTION_TAKE_OVER":   2,
-		"ACTION_FENCE":       3,
-		"ACTION_CLEAR":       4,
-		"ACTION_LOAD":        5,
-		"ACTION_RELEASE":     6,
-		"ACTION_MARK_LOADED": 7,
+		"ACTION_UNSPECIFIED":        0,
+		"ACTION_READ":               1,
+		"ACTION_TAKE_OVER":          2,
+		"ACTION_FENCE":              3,
+		"ACTION_CLEAR":              4,
+		"ACTION_LOAD":               5,
+		"ACTION_RELEASE":            6,
+		"ACTION_MARK_LOADED":        7,
+		"ACTION_RECORD_REPLACEMENT": 8,
+		"ACTION_GUARD":              9,
+		"ACTION_UNGUARD":            10,
 	}
 )
 
@@ -3133,10 +3147,15 @@ type RestoreStep struct {
 	// The step's range, and the fence to set.
 	Fence *RestoreFence `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// They ascend, and get versions above their own.
-	Records       []*Record `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	WriteId       *WriteID  `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []*Record `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	WriteId *WriteID  `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// Only with ACTION_RECORD_REPLACEMENT: ascending, disjoint ranges that cover all those of the restore.
+	ReplacedRanges []*TxnLink `protobuf:"bytes,280,rep,name=replaced_ranges,json=replacedRanges,proto3" json:"replaced_ranges,omitempty"`
+	// Only with ACTION_RECORD_REPLACEMENT: the backup has every write of the range up to this time, and every one up to this version.
+	SourceTimeMicros int64  `protobuf:"varint,281,opt,name=source_time_micros,json=sourceTimeMicros,proto3" json:"source_time_micros,omitempty"`
+	SourceVersion    uint64 `protobuf:"varint,282,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreStep) Reset() {
@@ -3195,6 +3214,27 @@ func (x *RestoreStep) GetWriteId() *WriteID {
 		return x.WriteId
 	}
 	return nil
+}
+
+func (x *RestoreStep) GetReplacedRanges() []*TxnLink {
+	if x != nil {
+		return x.ReplacedRanges
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetSourceTimeMicros() int64 {
+	if x != nil {
+		return x.SourceTimeMicros
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
 }
 
 // RestoreFence makes a shard reject all other reads and writes of [start, end).
@@ -4809,12 +4849,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xfe\x02\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xd9\x04\n" +
 	"\vRestoreStep\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.splitkv.v1.RestoreStep.ActionR\x06action\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12,\n" +
 	"\arecords\x18\x03 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xa8\x01\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12=\n" +
+	"\x0freplaced_ranges\x18\x98\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x0ereplacedRanges\x12-\n" +
+	"\x12source_time_micros\x18\x99\x02 \x01(\x03R\x10sourceTimeMicros\x12&\n" +
+	"\x0esource_version\x18\x9a\x02 \x01(\x04R\rsourceVersion\"\xed\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_READ\x10\x01\x12\x14\n" +
@@ -4823,7 +4866,11 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fACTION_CLEAR\x10\x04\x12\x0f\n" +
 	"\vACTION_LOAD\x10\x05\x12\x12\n" +
 	"\x0eACTION_RELEASE\x10\x06\x12\x16\n" +
-	"\x12ACTION_MARK_LOADED\x10\a\"\xe7\x01\n" +
+	"\x12ACTION_MARK_LOADED\x10\a\x12\x1d\n" +
+	"\x19ACTION_RECORD_REPLACEMENT\x10\b\x12\x10\n" +
+	"\fACTION_GUARD\x10\t\x12\x12\n" +
+	"\x0eACTION_UNGUARD\x10\n" +
+	"\"\xe7\x01\n" +
 	"\fRestoreFence\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
@@ -5098,63 +5145,64 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	42, // 41: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
 	10, // 42: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
 	19, // 43: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
-	43, // 44: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
-	42, // 45: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
-	43, // 46: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
-	24, // 47: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	13, // 48: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	15, // 49: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	34, // 50: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	22, // 51: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
-	41, // 52: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
-	30, // 53: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	54, // 54: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	31, // 55: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
-	1,  // 56: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	10, // 57: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	32, // 58: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	10, // 59: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	38, // 60: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	36, // 61: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	22, // 62: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
-	44, // 63: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
-	53, // 64: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	47, // 65: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 66: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	27, // 67: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	28, // 68: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	48, // 69: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	45, // 70: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	46, // 71: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	9,  // 72: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	51, // 73: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	52, // 74: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	53, // 75: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	11, // 76: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	13, // 77: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	15, // 78: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	20, // 79: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	21, // 80: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	22, // 81: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
-	23, // 82: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	24, // 83: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	54, // 84: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	49, // 85: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	12, // 86: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	14, // 87: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	16, // 88: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	33, // 89: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	33, // 90: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	33, // 91: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
-	33, // 92: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	33, // 93: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	55, // 94: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	50, // 95: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	86, // [86:96] is the sub-list for method output_type
-	76, // [76:86] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	43, // 44: splitkv.v1.RestoreStep.replaced_ranges:type_name -> splitkv.v1.TxnLink
+	43, // 45: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
+	42, // 46: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
+	43, // 47: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
+	24, // 48: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	13, // 49: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	15, // 50: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	34, // 51: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	22, // 52: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	41, // 53: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
+	30, // 54: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	54, // 55: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	31, // 56: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 57: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	10, // 58: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	32, // 59: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	10, // 60: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	38, // 61: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	36, // 62: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	22, // 63: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	44, // 64: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
+	53, // 65: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	47, // 66: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 67: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	27, // 68: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	28, // 69: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	48, // 70: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	45, // 71: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	46, // 72: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	9,  // 73: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	51, // 74: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	52, // 75: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	53, // 76: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	11, // 77: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	13, // 78: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	15, // 79: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	20, // 80: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	21, // 81: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	22, // 82: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	23, // 83: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	24, // 84: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	54, // 85: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	49, // 86: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	12, // 87: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	14, // 88: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	16, // 89: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	33, // 90: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	33, // 91: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	33, // 92: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	33, // 93: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	33, // 94: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	55, // 95: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	50, // 96: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	87, // [87:97] is the sub-list for method output_type
+	77, // [77:87] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }

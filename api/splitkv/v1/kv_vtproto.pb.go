@@ -988,12 +988,21 @@ func (m *RestoreStep) CloneVT() *RestoreStep {
 	r.Action = m.Action
 	r.Fence = m.Fence.CloneVT()
 	r.WriteId = m.WriteId.CloneVT()
+	r.SourceTimeMicros = m.SourceTimeMicros
+	r.SourceVersion = m.SourceVersion
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.ReplacedRanges; rhs != nil {
+		tmpContainer := make([]*TxnLink, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReplacedRanges = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2639,6 +2648,29 @@ func (this *RestoreStep) EqualVT(that *RestoreStep) bool {
 		}
 	}
 	if !this.WriteId.EqualVT(that.WriteId) {
+		return false
+	}
+	if len(this.ReplacedRanges) != len(that.ReplacedRanges) {
+		return false
+	}
+	for i, vx := range this.ReplacedRanges {
+		vy := that.ReplacedRanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TxnLink{}
+			}
+			if q == nil {
+				q = &TxnLink{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.SourceTimeMicros != that.SourceTimeMicros {
+		return false
+	}
+	if this.SourceVersion != that.SourceVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5630,6 +5662,34 @@ func (m *RestoreStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceVersion))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.SourceTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceTimeMicros))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.ReplacedRanges) > 0 {
+		for iNdEx := len(m.ReplacedRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReplacedRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x11
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.WriteId != nil {
 		size, err := m.WriteId.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7902,6 +7962,18 @@ func (m *RestoreStep) SizeVT() (n int) {
 	if m.WriteId != nil {
 		l = m.WriteId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReplacedRanges) > 0 {
+		for _, e := range m.ReplacedRanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SourceTimeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceTimeMicros))
+	}
+	if m.SourceVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14549,6 +14621,78 @@ func (m *RestoreStep) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedRanges = append(m.ReplacedRanges, &TxnLink{})
+			if err := m.ReplacedRanges[len(m.ReplacedRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimeMicros", wireType)
+			}
+			m.SourceTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersion", wireType)
+			}
+			m.SourceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23930,6 +24074,78 @@ func (m *RestoreStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedRanges = append(m.ReplacedRanges, &TxnLink{})
+			if err := m.ReplacedRanges[len(m.ReplacedRanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimeMicros", wireType)
+			}
+			m.SourceTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersion", wireType)
+			}
+			m.SourceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,8 +125,12 @@ var (
 		validate:        func(r *Request) error { return r.RestoreStep.validate() },
 		getFirstKey:     func(r *Request) []byte { return r.RestoreStep.Fence.Range().Start },
 		getWriteIDField: func(r *Request) **WriteID { return &r.RestoreStep.WriteId },
-		countElements:   func(r *Request) ElementCounts { return ElementCounts{Messages: len(r.RestoreStep.Records)} },
-		estimateBytes:   func(r *Request) int { return r.RestoreStep.Fence.SizeVT() + r.RestoreStep.ToLoad().estimateBytes() },
+		countElements: func(r *Request) ElementCounts {
+			return ElementCounts{Messages: len(r.RestoreStep.Records) + len(r.RestoreStep.ReplacedRanges)}
+		},
+		estimateBytes: func(r *Request) int {
+			return r.RestoreStep.Fence.SizeVT() + r.RestoreStep.measureReplacedRanges() + r.RestoreStep.ToLoad().estimateBytes()
+		},
 		summarizeWork:   func(r *Request) WorkSummary { return r.RestoreStep.summarizeWork() },
 		getWrittenRange: func(r *Request) keys.Range { return r.RestoreStep.Fence.Range() },
 	}
@@ -211,6 +215,9 @@ func (r *Request) IsWrite() bool { return r.Kind().IsWrite }
 
 // GetRequiredFeature returns what must be allowed before a node passes the request on, if anything, and why.
 func (r *Request) GetRequiredFeature() (feature ids.Feature, description string) {
+	if step := r.RestoreStep; step != nil {
+		return step.GetRequiredFeature(), "the request is a " + KindRestoreStep.Name
+	}
 	if kind := r.Kind(); kind.Feature != 0 {
 		return kind.Feature, "the request is a " + kind.Name
 	}

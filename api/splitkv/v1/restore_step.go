@@ -8,10 +8,17 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 const maxRestoreSourceBytes = 256
+
+// MaxReplacedRangeBytes bounds the replaced_ranges of a step, which its shard logs.
+const MaxReplacedRangeBytes = 256 << 10
+
+// ExpiryProbePrefix starts the keys that a restore writes to learn a shard's time. No write guard notes them.
+const ExpiryProbePrefix = "\x00expiry-probe/"
 
 // Range returns the fenced keys. Its start is not empty.
 func (f *RestoreFence) Range() keys.Range { return newKeyRange(f.GetStart(), f.GetEnd()) }
@@ -52,7 +59,7 @@ func (s *RestoreStep) summarizeWork() WorkSummary {
 func (s *RestoreStep) validate() error {
 	fenced := s.Fence.Range()
 	switch {
-	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_MARK_LOADED:
+	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_UNGUARD:
 		return fmt.Errorf("restore step has unknown action %v", s.Action)
 	case s.Fence.GetRunId() == 0 || s.Fence.IsCleared || s.Fence.IsLoaded ||
 		len(s.Fence.Source) > maxRestoreSourceBytes || !utf8.ValidString(s.Fence.Source):
@@ -62,8 +69,42 @@ func (s *RestoreStep) validate() error {
 	case slices.ContainsFunc(s.Records, func(record *Record) bool { return !fenced.Contains(record.GetKey()) }):
 		return fmt.Errorf("restore step has a record outside its range %v", fenced)
 	}
-	return cmp.Or(validateRange(fenced), s.ToLoad().validateRecords(),
+	return cmp.Or(validateRange(fenced), s.validateReplacement(), s.ToLoad().validateRecords(),
 		validateNoUnknownField("RestoreFence", s.Fence.unknownFields), validateNoUnknownField("RestoreStep", s.unknownFields))
+}
+
+func (s *RestoreStep) validateReplacement() error {
+	if s.Action != RestoreStep_ACTION_RECORD_REPLACEMENT && (len(s.ReplacedRanges) > 0 || s.SourceTimeMicros != 0 || s.SourceVersion != 0) {
+		return fmt.Errorf("restore step has replaced_ranges, source_time_micros or source_version for %v", s.Action)
+	}
+	if s.Action >= RestoreStep_ACTION_GUARD && s.Fence.RestoreId == 0 {
+		return fmt.Errorf("restore step needs a restore_id for %v", s.Action)
+	}
+	if byteCount := s.measureReplacedRanges(); byteCount > MaxReplacedRangeBytes {
+		return fmt.Errorf("replaced_ranges are %d bytes; the limit is %d", byteCount, MaxReplacedRangeBytes)
+	}
+	for index, replaced := range s.ReplacedRanges {
+		if replaced == nil || replaced.Version != 0 || len(replaced.Others)+len(replaced.unknownFields) > 0 || replaced.Range().IsEmpty() ||
+			index > 0 && s.ReplacedRanges[index-1].Range().Overlaps(keys.Range{Start: replaced.Start}) {
+			return fmt.Errorf("replaced_ranges[%d] must have only a start and an end, and follow the previous range", index)
+		}
+	}
+	return nil
+}
+
+func (s *RestoreStep) measureReplacedRanges() (byteCount int) {
+	for _, replaced := range s.ReplacedRanges {
+		byteCount += replaced.SizeVT()
+	}
+	return byteCount
+}
+
+// GetRequiredFeature returns the gate of the step's action.
+func (s *RestoreStep) GetRequiredFeature() ids.Feature {
+	if s.Action >= RestoreStep_ACTION_RECORD_REPLACEMENT {
+		return ids.FeatureRestoreHistory
+	}
+	return ids.FeaturePrefixRestore
 }
 
 // GetDeletedRange returns the range of a range delete, or of the step of a restore that is one.

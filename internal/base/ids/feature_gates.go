@@ -88,5 +88,8 @@ const FeatureCommitTimes = Feature(ClusterVersion4)
 // FeatureWithheldCounters allows a result to omit the values of reserved increments. An older leader reserves even without contention.
 const FeatureWithheldCounters = Feature(ClusterVersion4)
 
+// FeatureRestoreHistory allows a restore's write guards, and its record of what it has undone.
+const FeatureRestoreHistory = Feature(ClusterVersion4)
+
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }

@@ -77,7 +77,7 @@ func (x TxnLock_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnLock_Mode.Descriptor instead.
 func (TxnLock_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Catalog_State int32
@@ -153,7 +153,7 @@ func (x Catalog_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_State.Descriptor instead.
 func (Catalog_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // What, besides a snapshot, returns a damaged replica to service.
@@ -210,7 +210,7 @@ func (x Catalog_Damage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Damage.Descriptor instead.
 func (Catalog_Damage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10, 1}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12, 1}
 }
 
 // Applied is the replicated state that is not a row, as of one log index.
@@ -430,7 +430,12 @@ type TxnChange struct {
 	Link         *v1.TxnLink `protobuf:"bytes,181,opt,name=link,proto3" json:"link,omitempty"`
 	PendingLinks []byte      `protobuf:"bytes,183,opt,name=pending_links,json=pendingLinks,proto3" json:"pending_links,omitempty"`
 	// Beside the decision or a release of a committed attempt: a version that the shard has assigned in this entry.
-	LinkVersion   uint64 `protobuf:"varint,182,opt,name=link_version,json=linkVersion,proto3" json:"link_version,omitempty"`
+	LinkVersion uint64 `protobuf:"varint,182,opt,name=link_version,json=linkVersion,proto3" json:"link_version,omitempty"`
+	// A restore has replaced this range together with the others, so the links between them get its version. Cluster version 4.
+	RenewedLinks *v1.TxnLink `protobuf:"bytes,280,opt,name=renewed_links,json=renewedLinks,proto3" json:"renewed_links,omitempty"`
+	// These two replace their like in their range. Cluster version 4.
+	WriteGuard    *WriteGuard   `protobuf:"bytes,281,opt,name=write_guard,json=writeGuard,proto3" json:"write_guard,omitempty"`
+	UndoneWrites  *UndoneWrites `protobuf:"bytes,282,opt,name=undone_writes,json=undoneWrites,proto3" json:"undone_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +526,184 @@ func (x *TxnChange) GetLinkVersion() uint64 {
 	return 0
 }
 
+func (x *TxnChange) GetRenewedLinks() *v1.TxnLink {
+	if x != nil {
+		return x.RenewedLinks
+	}
+	return nil
+}
+
+func (x *TxnChange) GetWriteGuard() *WriteGuard {
+	if x != nil {
+		return x.WriteGuard
+	}
+	return nil
+}
+
+func (x *TxnChange) GetUndoneWrites() *UndoneWrites {
+	if x != nil {
+		return x.UndoneWrites
+	}
+	return nil
+}
+
+// WriteGuard says whether a key of its range may have been written since a restore into an empty cluster began.
+type WriteGuard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Zero removes the guards.
+	RestoreId     uint64 `protobuf:"fixed64,3,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	IsWritten     bool   `protobuf:"varint,4,opt,name=is_written,json=isWritten,proto3" json:"is_written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteGuard) Reset() {
+	*x = WriteGuard{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteGuard) ProtoMessage() {}
+
+func (x *WriteGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteGuard.ProtoReflect.Descriptor instead.
+func (*WriteGuard) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteGuard) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WriteGuard) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *WriteGuard) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *WriteGuard) GetIsWritten() bool {
+	if x != nil {
+		return x.IsWritten
+	}
+	return false
+}
+
+// UndoneWrites covers the writes to its range that a restore of a prefix has discarded.
+type UndoneWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// They followed both of these, and had at most last_version.
+	AfterMicros  int64  `protobuf:"varint,3,opt,name=after_micros,json=afterMicros,proto3" json:"after_micros,omitempty"`
+	AfterVersion uint64 `protobuf:"varint,6,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	LastVersion  uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// When their idempotency results have expired. Zero removes the entries.
+	ExpiryMicros  int64 `protobuf:"varint,5,opt,name=expiry_micros,json=expiryMicros,proto3" json:"expiry_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoneWrites) Reset() {
+	*x = UndoneWrites{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoneWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoneWrites) ProtoMessage() {}
+
+func (x *UndoneWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoneWrites.ProtoReflect.Descriptor instead.
+func (*UndoneWrites) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UndoneWrites) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *UndoneWrites) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *UndoneWrites) GetAfterMicros() int64 {
+	if x != nil {
+		return x.AfterMicros
+	}
+	return 0
+}
+
+func (x *UndoneWrites) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *UndoneWrites) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *UndoneWrites) GetExpiryMicros() int64 {
+	if x != nil {
+		return x.ExpiryMicros
+	}
+	return 0
+}
+
 type TxnReference struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	IdHigh uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
@@ -533,7 +716,7 @@ type TxnReference struct {
 
 func (x *TxnReference) Reset() {
 	*x = TxnReference{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +728,7 @@ func (x *TxnReference) String() string {
 func (*TxnReference) ProtoMessage() {}
 
 func (x *TxnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +741,7 @@ func (x *TxnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnReference.ProtoReflect.Descriptor instead.
 func (*TxnReference) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TxnReference) GetIdHigh() uint64 {
@@ -600,7 +783,7 @@ type TxnIntent struct {
 
 func (x *TxnIntent) Reset() {
 	*x = TxnIntent{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +795,7 @@ func (x *TxnIntent) String() string {
 func (*TxnIntent) ProtoMessage() {}
 
 func (x *TxnIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +808,7 @@ func (x *TxnIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnIntent.ProtoReflect.Descriptor instead.
 func (*TxnIntent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TxnIntent) GetAttempt() *v1.TxnAttempt {
@@ -681,7 +864,7 @@ type TxnLock struct {
 
 func (x *TxnLock) Reset() {
 	*x = TxnLock{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +876,7 @@ func (x *TxnLock) String() string {
 func (*TxnLock) ProtoMessage() {}
 
 func (x *TxnLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +889,7 @@ func (x *TxnLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLock.ProtoReflect.Descriptor instead.
 func (*TxnLock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TxnLock) GetKey() []byte {
@@ -779,7 +962,7 @@ type TxnDecision struct {
 
 func (x *TxnDecision) Reset() {
 	*x = TxnDecision{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +974,7 @@ func (x *TxnDecision) String() string {
 func (*TxnDecision) ProtoMessage() {}
 
 func (x *TxnDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +987,7 @@ func (x *TxnDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnDecision.ProtoReflect.Descriptor instead.
 func (*TxnDecision) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TxnDecision) GetAttempt() *v1.TxnAttempt {
@@ -856,7 +1039,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1051,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1064,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Control) GetCommand() isControl_Command {
@@ -1048,7 +1231,7 @@ type SplitCommit struct {
 
 func (x *SplitCommit) Reset() {
 	*x = SplitCommit{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1243,7 @@ func (x *SplitCommit) String() string {
 func (*SplitCommit) ProtoMessage() {}
 
 func (x *SplitCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1256,7 @@ func (x *SplitCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommit.ProtoReflect.Descriptor instead.
 func (*SplitCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SplitCommit) GetSplitId() uint64 {
@@ -1116,7 +1299,7 @@ type SplitAbort struct {
 
 func (x *SplitAbort) Reset() {
 	*x = SplitAbort{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1311,7 @@ func (x *SplitAbort) String() string {
 func (*SplitAbort) ProtoMessage() {}
 
 func (x *SplitAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1324,7 @@ func (x *SplitAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitAbort.ProtoReflect.Descriptor instead.
 func (*SplitAbort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitAbort) GetSplitId() uint64 {
@@ -1199,7 +1382,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1394,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1407,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Catalog) GetFormatVersion() uint32 {
@@ -1330,7 +1513,7 @@ type TombstonePage struct {
 
 func (x *TombstonePage) Reset() {
 	*x = TombstonePage{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1525,7 @@ func (x *TombstonePage) String() string {
 func (*TombstonePage) ProtoMessage() {}
 
 func (x *TombstonePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1538,7 @@ func (x *TombstonePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonePage.ProtoReflect.Descriptor instead.
 func (*TombstonePage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TombstonePage) GetFormatVersion() uint32 {
@@ -1405,7 +1588,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1600,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1613,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -1538,7 +1721,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1733,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1746,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryFence) GetEpoch() uint64 {
@@ -1602,7 +1785,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1797,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1810,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerPosition) GetNodeId() uint64 {
@@ -1684,7 +1867,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1879,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1892,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -1744,7 +1927,7 @@ type RecoveryFence_Shard struct {
 
 func (x *RecoveryFence_Shard) Reset() {
 	*x = RecoveryFence_Shard{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1939,7 @@ func (x *RecoveryFence_Shard) String() string {
 func (*RecoveryFence_Shard) ProtoMessage() {}
 
 func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1952,7 @@ func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence_Shard.ProtoReflect.Descriptor instead.
 func (*RecoveryFence_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *RecoveryFence_Shard) GetId() uint64 {
@@ -1810,7 +1993,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12start_is_automatic\x18\xbf\x01 \x01(\bR\x10startIsAutomatic\"C\n" +
 	"\n" +
 	"TxnChanges\x125\n" +
-	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\x92\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xd3\x04\n" +
 	"\tTxnChange\x123\n" +
 	"\x06intent\x18\x01 \x01(\v2\x1b.splitkv.state.v1.TxnIntentR\x06intent\x128\n" +
 	"\arelease\x18\x02 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\arelease\x129\n" +
@@ -1819,7 +2002,26 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05fence\x18\xb4\x01 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12(\n" +
 	"\x04link\x18\xb5\x01 \x01(\v2\x13.splitkv.v1.TxnLinkR\x04link\x12$\n" +
 	"\rpending_links\x18\xb7\x01 \x01(\fR\fpendingLinks\x12\"\n" +
-	"\flink_version\x18\xb6\x01 \x01(\x04R\vlinkVersion\"P\n" +
+	"\flink_version\x18\xb6\x01 \x01(\x04R\vlinkVersion\x129\n" +
+	"\rrenewed_links\x18\x98\x02 \x01(\v2\x13.splitkv.v1.TxnLinkR\frenewedLinks\x12>\n" +
+	"\vwrite_guard\x18\x99\x02 \x01(\v2\x1c.splitkv.state.v1.WriteGuardR\n" +
+	"writeGuard\x12D\n" +
+	"\rundone_writes\x18\x9a\x02 \x01(\v2\x1e.splitkv.state.v1.UndoneWritesR\fundoneWrites\"r\n" +
+	"\n" +
+	"WriteGuard\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x03 \x01(\x06R\trestoreId\x12\x1d\n" +
+	"\n" +
+	"is_written\x18\x04 \x01(\bR\tisWritten\"\xc6\x01\n" +
+	"\fUndoneWrites\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
+	"\fafter_micros\x18\x03 \x01(\x03R\vafterMicros\x12#\n" +
+	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12!\n" +
+	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12#\n" +
+	"\rexpiry_micros\x18\x05 \x01(\x03R\fexpiryMicros\"P\n" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
@@ -1970,7 +2172,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(TxnLock_Mode)(0),             // 0: splitkv.state.v1.TxnLock.Mode
 	(Catalog_State)(0),            // 1: splitkv.state.v1.Catalog.State
@@ -1978,70 +2180,75 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*Applied)(nil),               // 3: splitkv.state.v1.Applied
 	(*TxnChanges)(nil),            // 4: splitkv.state.v1.TxnChanges
 	(*TxnChange)(nil),             // 5: splitkv.state.v1.TxnChange
-	(*TxnReference)(nil),          // 6: splitkv.state.v1.TxnReference
-	(*TxnIntent)(nil),             // 7: splitkv.state.v1.TxnIntent
-	(*TxnLock)(nil),               // 8: splitkv.state.v1.TxnLock
-	(*TxnDecision)(nil),           // 9: splitkv.state.v1.TxnDecision
-	(*Control)(nil),               // 10: splitkv.state.v1.Control
-	(*SplitCommit)(nil),           // 11: splitkv.state.v1.SplitCommit
-	(*SplitAbort)(nil),            // 12: splitkv.state.v1.SplitAbort
-	(*Catalog)(nil),               // 13: splitkv.state.v1.Catalog
-	(*TombstonePage)(nil),         // 14: splitkv.state.v1.TombstonePage
-	(*Identity)(nil),              // 15: splitkv.state.v1.Identity
-	(*RecoveryFence)(nil),         // 16: splitkv.state.v1.RecoveryFence
-	(*PeerPosition)(nil),          // 17: splitkv.state.v1.PeerPosition
-	(*PeerEpoch)(nil),             // 18: splitkv.state.v1.PeerEpoch
-	(*RecoveryFence_Shard)(nil),   // 19: splitkv.state.v1.RecoveryFence.Shard
-	(*v1.Shard)(nil),              // 20: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 21: splitkv.v1.Split
-	(*WatchLease)(nil),            // 22: splitkv.state.v1.WatchLease
-	(*v1.ArchivePosition)(nil),    // 23: splitkv.v1.ArchivePosition
-	(*v1.RestoreFence)(nil),       // 24: splitkv.v1.RestoreFence
-	(*v1.TxnLink)(nil),            // 25: splitkv.v1.TxnLink
-	(*v1.TxnAttempt)(nil),         // 26: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 27: splitkv.v1.TxnParticipant
-	(*v1.TxnCommitTime)(nil),      // 28: splitkv.v1.TxnCommitTime
-	(*v1.SetCopyRateRequest)(nil), // 29: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 30: splitkv.state.v1.RetainedLog
+	(*WriteGuard)(nil),            // 6: splitkv.state.v1.WriteGuard
+	(*UndoneWrites)(nil),          // 7: splitkv.state.v1.UndoneWrites
+	(*TxnReference)(nil),          // 8: splitkv.state.v1.TxnReference
+	(*TxnIntent)(nil),             // 9: splitkv.state.v1.TxnIntent
+	(*TxnLock)(nil),               // 10: splitkv.state.v1.TxnLock
+	(*TxnDecision)(nil),           // 11: splitkv.state.v1.TxnDecision
+	(*Control)(nil),               // 12: splitkv.state.v1.Control
+	(*SplitCommit)(nil),           // 13: splitkv.state.v1.SplitCommit
+	(*SplitAbort)(nil),            // 14: splitkv.state.v1.SplitAbort
+	(*Catalog)(nil),               // 15: splitkv.state.v1.Catalog
+	(*TombstonePage)(nil),         // 16: splitkv.state.v1.TombstonePage
+	(*Identity)(nil),              // 17: splitkv.state.v1.Identity
+	(*RecoveryFence)(nil),         // 18: splitkv.state.v1.RecoveryFence
+	(*PeerPosition)(nil),          // 19: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 20: splitkv.state.v1.PeerEpoch
+	(*RecoveryFence_Shard)(nil),   // 21: splitkv.state.v1.RecoveryFence.Shard
+	(*v1.Shard)(nil),              // 22: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 23: splitkv.v1.Split
+	(*WatchLease)(nil),            // 24: splitkv.state.v1.WatchLease
+	(*v1.ArchivePosition)(nil),    // 25: splitkv.v1.ArchivePosition
+	(*v1.RestoreFence)(nil),       // 26: splitkv.v1.RestoreFence
+	(*v1.TxnLink)(nil),            // 27: splitkv.v1.TxnLink
+	(*v1.TxnAttempt)(nil),         // 28: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 29: splitkv.v1.TxnParticipant
+	(*v1.TxnCommitTime)(nil),      // 30: splitkv.v1.TxnCommitTime
+	(*v1.SetCopyRateRequest)(nil), // 31: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 32: splitkv.state.v1.RetainedLog
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	20, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	21, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	22, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	23, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
+	22, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	23, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	24, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	25, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
 	5,  // 4: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
-	7,  // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
-	6,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
-	9,  // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
-	6,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	24, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
-	25, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
-	26, // 11: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
-	8,  // 12: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 13: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	26, // 14: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	27, // 15: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	28, // 16: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	21, // 17: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	11, // 18: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	12, // 19: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	20, // 20: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	29, // 21: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	22, // 22: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	23, // 23: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 24: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	20, // 25: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 26: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	30, // 27: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	18, // 28: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	17, // 29: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	16, // 30: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	19, // 31: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
+	8,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
+	11, // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
+	8,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
+	26, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
+	27, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
+	27, // 11: splitkv.state.v1.TxnChange.renewed_links:type_name -> splitkv.v1.TxnLink
+	6,  // 12: splitkv.state.v1.TxnChange.write_guard:type_name -> splitkv.state.v1.WriteGuard
+	7,  // 13: splitkv.state.v1.TxnChange.undone_writes:type_name -> splitkv.state.v1.UndoneWrites
+	28, // 14: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	10, // 15: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 16: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	28, // 17: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	29, // 18: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	30, // 19: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	23, // 20: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	13, // 21: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	14, // 22: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	22, // 23: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	31, // 24: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	24, // 25: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	25, // 26: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 27: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	22, // 28: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 29: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	32, // 30: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	20, // 31: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	19, // 32: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	18, // 33: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	21, // 34: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -2050,8 +2257,8 @@ func file_internal_protocol_statepb_state_proto_init() {
 		return
 	}
 	file_internal_protocol_statepb_watch_proto_init()
-	file_internal_protocol_statepb_state_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_protocol_statepb_state_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_protocol_statepb_state_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_protocol_statepb_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*Control_SplitBegin)(nil),
 		(*Control_SplitCommit)(nil),
 		(*Control_SplitAbort)(nil),
@@ -2068,7 +2275,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,6 +94,7 @@ func (e *Evaluator) deleteRange(write *Write, part keys.Range) *pb.Failure {
 	if !e.logRangeExpiries(write, part) {
 		return staleExpiries
 	}
+	e.noteGuardedWrite(part)
 	e.entry.addSpanDeletion(part.RecordSpan())
 	e.records.deleteRange(e.index, part)
 	return nil

@@ -326,6 +326,10 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 			}
 			return nil
 		}
+		if failure := e.checkUndoneResult(write, stored); failure != nil {
+			setRejection(failure, response)
+			return nil
+		}
 		return e.replayFirstResult(write, stored.value, response)
 	}
 	if failure := e.checkNewIdempotencyKey(); failure != nil && !write.request.DeleteRange.GetIsNewKey() {
@@ -422,6 +426,13 @@ func (e *Evaluator) assignLoadVersion(load *pb.LoadRequest) ids.Version {
 }
 
 func (e *Evaluator) putRecord(userKey hashedKey, r record) {
+	if e.txns.HasWriteGuards() {
+		e.noteGuardedKey(userKey.key)
+	}
+	e.putUnguardedRecord(userKey, r)
+}
+
+func (e *Evaluator) putUnguardedRecord(userKey hashedKey, r record) {
 	if e.records.put(e.index, userKey, r); e.defersRecords {
 		e.deferred = append(e.deferred, deferredRecord{userKey.key, r})
 	} else {

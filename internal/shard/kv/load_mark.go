@@ -8,6 +8,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // A mark is an idempotency row in the partition of its range's first key, so it
@@ -66,7 +67,8 @@ func (e *Evaluator) advanceMark(write *Write, mark *pb.LoadMark, response *pb.Re
 	}
 	mark.LastKey = bytes.Clone(records[len(records)-1].Key)
 	isExpired := func(loaded *pb.Record) bool { return newLoadedRecord(loaded, version).isExpired(e.entry.LogTime) }
-	if len(write.operands) == 0 && !slices.ContainsFunc(records, isExpired) && e.records.tryPutLoad(e.index, records, version) {
+	isGuarded := slices.ContainsFunc(e.txns.ListWriteGuards(getLoadedRange(records)), (*statepb.WriteGuard).GetIsWritten)
+	if len(write.operands) == 0 && !isGuarded && !slices.ContainsFunc(records, isExpired) && e.records.tryPutLoad(e.index, records, version) {
 		for _, loaded := range records {
 			e.logRecord(loaded.Key, newLoadedRecord(loaded, version))
 		}
@@ -83,10 +85,10 @@ func (e *Evaluator) advanceMark(write *Write, mark *pb.LoadMark, response *pb.Re
 		switch {
 		case next.isExpired(e.entry.LogTime):
 			mark.ExpiredCount++
-		case !current.isPresent():
-			e.putRecord(key, next)
+		case !current.isPresent() && !e.txns.IsWrittenSinceGuard(loaded.Key, write.request.Load.Mark.Id):
+			e.putUnguardedRecord(key, next)
 		// Release 7744f2b stored later expiries than an export can express.
-		case min(current.expiry, pb.MaxExpiryMicros) != next.expiry || !bytes.Equal(current.value, next.value):
+		case !current.isPresent() || min(current.expiry, pb.MaxExpiryMicros) != next.expiry || !bytes.Equal(current.value, next.value):
 			if mark.ConflictCount++; mark.ConflictCount == 1 {
 				mark.FirstConflictingKey = bytes.Clone(loaded.Key)
 			}

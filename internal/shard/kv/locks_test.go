@@ -116,8 +116,13 @@ func TestBackupEqualsStateAfterReleases(t *testing.T) {
 			reader := ShardReader{Shard: &pb.Shard{}, Reader: *s.newLockingReader()}
 			reader.LastVersion = s.base.LastVersion
 			require.NoError(t, reader.CommitIntents(commits))
+			require.Equal(t, s.base.LastVersion, reader.LastVersion, "a later link could have a lower version")
+			homeVersion := uint64(reader.LastVersion)
+			for _, commit := range commits {
+				homeVersion = max(homeVersion, commit.Version)
+			}
 			require.NoError(t, reader.Scan(start, func(record *pb.Record) bool {
-				require.LessOrEqual(t, record.Version, uint64(reader.LastVersion))
+				require.LessOrEqual(t, record.Version, homeVersion+2*uint64(len(commits)))
 				lines = append(lines, fmt.Sprintf("%s=%s until %d", record.Key, record.Value, record.ExpiresAtMicros))
 				return true
 			}))

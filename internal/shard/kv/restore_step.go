@@ -51,7 +51,7 @@ func (e *Evaluator) checkFences(write *Write) *pb.Failure {
 func (e *Evaluator) evaluateRestoreStep(write *Write, response *pb.Response) {
 	step := write.request.RestoreStep
 	part := step.Fence.Range().Intersect(e.keyRange)
-	failure := e.checkFeature(ids.FeaturePrefixRestore)
+	failure := e.checkFeature(step.GetRequiredFeature())
 	switch response.Outcome = pb.Outcome_OUTCOME_APPLIED; {
 	case failure != nil:
 	case !isStepAllowed(step, part, e.txns.ListFences(part)):
@@ -59,6 +59,10 @@ func (e *Evaluator) evaluateRestoreStep(write *Write, response *pb.Response) {
 	case step.Action == pb.RestoreStep_ACTION_LOAD:
 		e.loadRestored(write, response)
 		return
+	case step.Action == pb.RestoreStep_ACTION_RECORD_REPLACEMENT:
+		e.recordReplacement(step, part)
+	case step.Action == pb.RestoreStep_ACTION_GUARD || step.Action == pb.RestoreStep_ACTION_UNGUARD:
+		failure = e.changeWriteGuards(step, part)
 	default:
 		failure = e.changeFences(write, part)
 	}
@@ -82,7 +86,7 @@ func isStepAllowed(step *pb.RestoreStep, part keys.Range, fences []*pb.RestoreFe
 		return !slices.ContainsFunc(fences, func(fence *pb.RestoreFence) bool {
 			return fence.RestoreId != step.Fence.RestoreId || fence.RunId > step.Fence.RunId
 		})
-	case pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_LOAD, pb.RestoreStep_ACTION_MARK_LOADED:
+	case pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_LOAD, pb.RestoreStep_ACTION_MARK_LOADED, pb.RestoreStep_ACTION_RECORD_REPLACEMENT:
 		var owned keys.RangeSet
 		for _, fence := range fences {
 			if fence.RunId == step.Fence.RunId && (fence.IsCleared || step.Action == pb.RestoreStep_ACTION_CLEAR) {

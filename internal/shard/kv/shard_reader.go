@@ -48,7 +48,8 @@ func (s *ShardReader) HasEarlierIntent(earlier *txntable.Table, lostShards []*pb
 // would. A record under another lock stays as its prepare saw it, because its expiry waits for the release.
 func (s *ShardReader) CommitIntents(commits map[pb.TxnAttemptID]pb.TxnCommit) (err error) {
 	s.locked = map[string]record{}
-	f := fetcher{source: s.Reader.Source}
+	// LastVersion stays the shard's own counter, because the link of each later transaction must exceed it.
+	f, lastVersion := fetcher{source: s.Reader.Source}, s.LastVersion
 	for intent := range s.Reader.Locks.Intents {
 		commit := commits[intent.Attempt.ID()]
 		for _, lock := range intent.Locks {
@@ -58,7 +59,7 @@ func (s *ShardReader) CommitIntents(commits map[pb.TxnAttemptID]pb.TxnCommit) (e
 					return err
 				}
 			}
-			s.locked[string(lock.Key)] = resolveLock(txntable.HeldLock{TxnLock: lock, Intent: intent}, current, commit, &s.LastVersion)
+			s.locked[string(lock.Key)] = resolveLock(txntable.HeldLock{TxnLock: lock, Intent: intent}, current, commit, &lastVersion)
 		}
 	}
 	return nil

@@ -41,7 +41,7 @@ type Descriptor struct {
 	End     []byte      `json:"end"`
 	ShardID ids.ShardID `json:"shard_id"`
 	Index   ids.Index   `json:"index"`
-	// LastVersion is at least every version that a key has had, even a deleted key.
+	// LastVersion is the shard's counter. Only a record from an unreleased intent can have a higher version, about that of its home.
 	LastVersion ids.Version `json:"last_version"`
 	RecordCount int         `json:"record_count"`
 	ByteCount   int         `json:"byte_count"`

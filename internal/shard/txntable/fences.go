@@ -48,17 +48,33 @@ func findOverlapping[T interface{ Range() keys.Range }](elements []T, keyRange k
 	return first, end
 }
 
-func (t *Table) replaceFences(fence *pb.RestoreFence) {
-	first, end := findOverlapping(t.fences, fence.Range())
-	var replacement []*pb.RestoreFence
-	if fence.RunId != 0 {
-		replacement = append(replacement, fence)
+// rangeElement is an immutable member of an ascending, disjoint list.
+type rangeElement[T any] interface {
+	Range() keys.Range
+	WithRange(keys.Range) T
+}
+
+// replaceRange returns a copy of elements in which added takes the place of all in its range. Unless isKept, it only removes those.
+func replaceRange[T rangeElement[T]](elements []T, added T, isKept bool) []T {
+	first, end := findOverlapping(elements, added.Range())
+	var replacement []T
+	if isKept {
+		replacement = append(replacement, added)
 	}
-	for _, replaced := range t.fences[first:end] {
-		for _, rest := range (keys.RangeSet{fence.Range()}).ListGaps(replaced.Range()) {
+	for _, replaced := range elements[first:end] {
+		for _, rest := range (keys.RangeSet{added.Range()}).ListGaps(replaced.Range()) {
 			replacement = append(replacement, replaced.WithRange(rest))
 		}
 	}
-	slices.SortFunc(replacement, func(a, b *pb.RestoreFence) int { return bytes.Compare(a.Start, b.Start) })
-	t.fences = slices.Concat(t.fences[:first], replacement, t.fences[end:])
+	slices.SortFunc(replacement, func(a, b T) int { return bytes.Compare(a.Range().Start, b.Range().Start) })
+	return slices.Concat(elements[:first], replacement, elements[end:])
+}
+
+// clipElements returns copies of the parts of elements that lie in keyRange.
+func clipElements[T rangeElement[T]](elements []T, keyRange keys.Range) (parts []T) {
+	first, end := findOverlapping(elements, keyRange)
+	for _, element := range elements[first:end] {
+		parts = append(parts, element.WithRange(element.Range().Intersect(keyRange)))
+	}
+	return parts
 }

@@ -45,6 +45,20 @@ func (t *Table) addLink(key, otherKey []byte, version uint64) {
 	}
 }
 
+// renewLinks gives the version of renewal to the links from its range to its others. A restore of both ends has
+// rewritten those transactions, so a later restore of one end to an earlier state would tear them.
+func (t *Table) renewLinks(renewal *pb.TxnLink) {
+	t.links, t.pendingLinks = t.ListLinks(keys.Range{}), nil // These are copies.
+	first, end := findOverlapping(t.links, renewal.Range())
+	for _, own := range t.links[first:end] {
+		for _, other := range own.Others {
+			if first, end := findOverlapping(renewal.Others, other.Range()); first < end {
+				own.Version, other.Version = max(own.Version, renewal.Version), max(other.Version, renewal.Version)
+			}
+		}
+	}
+}
+
 // visitPendingLinks returns false if data is malformed.
 func visitPendingLinks(data []byte, visit func(own, other link)) (isValid bool) {
 	for len(data) > 0 {

@@ -6,7 +6,7 @@
 // their compactions, and every request would need a second lookup. So they are replicated
 // state in memory, which each flush stores whole. Unlike the retry table, a split divides it by key.
 //
-// The table also holds what the restore of a prefix needs: its fences, and the links of past transactions.
+// The table also holds what restores need: fences, the links of past transactions, write guards and undone writes.
 package txntable
 
 import (
@@ -62,6 +62,8 @@ type Table struct {
 	// These are immutable, ascending and disjoint, and do not count in stats.
 	fences []*pb.RestoreFence
 	links  []*pb.TxnLink
+	guards []*statepb.WriteGuard
+	undone []*statepb.UndoneWrites
 	// pendingLinks only grows, so clones share a prefix of it.
 	pendingLinks []byte
 }
@@ -92,8 +94,14 @@ func (t *Table) listChanges(keyRange keys.Range) (changes []*statepb.TxnChange) 
 			changes = append(changes, &statepb.TxnChange{Decision: decision})
 		}
 	}
-	for _, fence := range t.ListFences(keyRange) {
-		changes = append(changes, &statepb.TxnChange{Fence: fence.WithRange(fence.Range().Intersect(keyRange))})
+	for _, fence := range clipElements(t.fences, keyRange) {
+		changes = append(changes, &statepb.TxnChange{Fence: fence})
+	}
+	for _, guard := range clipElements(t.guards, keyRange) {
+		changes = append(changes, &statepb.TxnChange{WriteGuard: guard})
+	}
+	for _, undone := range t.ListUndoneWrites(keyRange) {
+		changes = append(changes, &statepb.TxnChange{UndoneWrites: undone})
 	}
 	first, end := findOverlapping(t.links, keyRange)
 	for _, link := range t.links[first:end] {
@@ -110,7 +118,7 @@ func (t *Table) Clone() *Table {
 	if t == nil {
 		return &Table{}
 	}
-	clone := &Table{stats: t.stats, fences: t.fences, links: t.links, pendingLinks: slices.Clip(t.pendingLinks)}
+	clone := &Table{stats: t.stats, fences: t.fences, links: t.links, guards: t.guards, undone: t.undone, pendingLinks: slices.Clip(t.pendingLinks)}
 	if t.stats.ByteCount > 0 {
 		clone.locks, clone.decisions = t.locks.Clone(), t.decisions.Clone()
 	}
@@ -161,6 +169,12 @@ func (t *Table) canApply(change *statepb.TxnChange) bool {
 		return change.Decision.Attempt != nil
 	case change.Fence != nil:
 		return !change.Fence.Range().IsEmpty()
+	case change.WriteGuard != nil:
+		return !change.WriteGuard.Range().IsEmpty()
+	case change.UndoneWrites != nil:
+		return !change.UndoneWrites.Range().IsEmpty()
+	case change.RenewedLinks != nil:
+		return !change.RenewedLinks.Range().IsEmpty()
 	case change.Link != nil:
 		first, end := findOverlapping(t.links, keys.Range{Start: change.Link.Start})
 		return first == end && !change.Link.Range().IsEmpty()
@@ -194,7 +208,13 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 			}
 		}
 	case change.Fence != nil:
-		t.replaceFences(change.Fence)
+		t.fences = replaceRange(t.fences, change.Fence, change.Fence.RunId != 0)
+	case change.WriteGuard != nil:
+		t.guards = replaceRange(t.guards, change.WriteGuard, change.WriteGuard.RestoreId != 0)
+	case change.UndoneWrites != nil:
+		t.undone = replaceRange(t.undone, change.UndoneWrites, change.UndoneWrites.ExpiryMicros != 0)
+	case change.RenewedLinks != nil:
+		t.renewLinks(change.RenewedLinks)
 	case change.Link != nil:
 		t.links = append(slices.Clip(t.links), change.Link)
 	case change.PendingLinks != nil:

@@ -8,10 +8,11 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 )
 
-const expiryProbePrefix = "\x00expiry-probe/"
+const expiryProbePrefix = pb.ExpiryProbePrefix
 
 // pastExpiry has passed in every shard, so the load of a record with it deletes the key.
 var pastExpiry = time.UnixMicro(1)

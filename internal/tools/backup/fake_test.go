@@ -130,6 +130,8 @@ func (c *fakeCluster) Submit(request *pb.Request, _ time.Duration, done func(*pb
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	if request.GetRoutes != nil {
 		response.Routes, _ = c.ListRoutes(context.Background(), keys.Range{Start: request.GetRoutes.Start, End: request.GetRoutes.End})
+	} else if request.RestoreStep != nil {
+		response.RestoreStatus = &pb.RestoreStatus{}
 	} else if request.Load.Mark != nil {
 		response = c.submitMarkedLoad(request.Load)
 	} else {

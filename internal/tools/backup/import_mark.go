@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -108,9 +109,10 @@ func (m *loadMark) isDivided() bool { return len(m.state.ChildStarts) > 0 }
 func (m *loadMark) isStarted() bool { return len(m.state.LastKey) > 0 || m.isDivided() }
 
 // getChildName includes the generation in the ID, so that no two imports of one input share a mark.
+// It keeps the prefix that names a restore's write guard.
 func (m *loadMark) getChildName(index int) markName {
 	id := sha256.Sum256(fmt.Appendf(nil, "%x %d %d", m.id, m.generation, index))
-	return markName{start: m.state.ChildStarts[index], id: id[:markIDBytes], parentGeneration: m.generation}
+	return markName{start: m.state.ChildStarts[index], id: slices.Concat(m.id[:len(m.id)-markIDBytes], id[:markIDBytes]), parentGeneration: m.generation}
 }
 
 // loadRecords and divideRange take keys from the first after the mark's last key on.

@@ -32,11 +32,16 @@ const parallelReplaceCount = 4
 // ErrNeedsForce means that a replacement was refused, and has changed nothing.
 var ErrNeedsForce = errors.New("nothing was changed; --force restores the prefixes regardless")
 
+// ErrUnnamedCluster means that a replacement cannot tell whether the backup is the cluster's own, and has changed nothing.
+var ErrUnnamedCluster = errors.New("the backup is by release v0.4.0 or earlier, and names no cluster")
+
 // ReplaceOptions configures a Replacement.
 type ReplaceOptions struct {
 	Ranges         keys.RangeSet
 	Resume, Force  bool
 	SpoolDirectory string
+	// BackupClusterID stands for that of a backup which names no cluster.
+	BackupClusterID string
 	// Notify receives warnings.
 	Notify func(message string)
 }
@@ -85,9 +90,12 @@ func (r *Replacement) Close() { r.spool.close() }
 func (r *Replacement) ReadBackup(ctx context.Context, source *Verified, clusterID string, progress *Progress) error {
 	r.source, r.fence.Source = source, "the state of "+source.Manifest.StartedAt.UTC().Format(time.RFC3339Nano)
 	var minVersion uint64 // The shards have passed the versions of their own backup.
-	if r.isForeign = source.Manifest.ClusterID != clusterID; r.isForeign {
-		if !r.Force {
-			return fmt.Errorf("the backup is of cluster %q, and this is cluster %q: %w", source.Manifest.ClusterID, clusterID, ErrNeedsForce)
+	backupClusterID := cmp.Or(source.Manifest.ClusterID, r.BackupClusterID)
+	if r.isForeign = backupClusterID != clusterID; r.isForeign {
+		if !r.Force && backupClusterID == "" {
+			return fmt.Errorf("%w: if it is of this cluster, add --backup-cluster-id %s", ErrUnnamedCluster, clusterID)
+		} else if !r.Force {
+			return fmt.Errorf("the backup is of cluster %q, and this is cluster %q, so no transaction can be checked: %w", backupClusterID, clusterID, ErrNeedsForce)
 		}
 		minVersion = source.drawEpochStart()
 	} else if source.replayed != nil {
@@ -214,37 +222,40 @@ func (r *Replacement) fenceRanges(ctx context.Context, status *pb.RestoreStatus)
 	return err
 }
 
-// runStep sends action to every shard of the ranges, in key order, and joins their statuses, also before an error.
-func (r *Replacement) runStep(ctx context.Context, action pb.RestoreStep_Action) (*pb.RestoreStatus, error) {
-	status := &pb.RestoreStatus{}
-	for _, rest := range r.Ranges {
-		for hasRest := true; hasRest; hasRest = len(rest.Start) > 0 {
-			response, err := r.sendStep(ctx, action, rest, nil)
-			if err != nil {
-				return status, err
-			}
-			status.Fences, status.Links = append(status.Fences, response.RestoreStatus.Fences...), append(status.Links, response.RestoreStatus.Links...)
-			rest.Start = response.NextStart
+// recordReplacement does nothing before cluster version 4.
+func (r *Replacement) recordReplacement(ctx context.Context) error {
+	step := &pb.RestoreStep{Action: pb.RestoreStep_ACTION_RECORD_REPLACEMENT, Fence: r.fence}
+	for _, replaced := range r.Ranges {
+		step.ReplacedRanges = append(step.ReplacedRanges, &pb.TxnLink{Start: replaced.Start, End: replaced.End})
+	}
+	if step.SizeVT() > pb.MaxReplacedRangeBytes {
+		step.ReplacedRanges = []*pb.TxnLink{{Start: r.Ranges[0].Start, End: r.Ranges[len(r.Ranges)-1].End}}
+	}
+	pieces := r.source.Manifest.Pieces
+	if r.isForeign {
+		pieces = []Piece{{}}
+	} else if r.laterTxns != nil { // An archive's state has no version for each shard.
+		pieces, step.SourceTimeMicros = []Piece{{}}, r.source.Manifest.StartedAt.UnixMicro()
+	}
+	for _, piece := range pieces {
+		step.SourceVersion = uint64(piece.LastVersion)
+		if _, err := runRestoreStep(ctx, r.store, step, r.Ranges.Intersect(piece.GetRange())); isRejected(err, client.ReasonInvalid) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 	}
-	return status, nil
+	return nil
 }
 
-// sendStep repeats no step whose outcome is unknown, because a late clear would delete loaded records.
-func (r *Replacement) sendStep(ctx context.Context, action pb.RestoreStep_Action, span keys.Range, records []*pb.Record) (response *pb.Response, _ error) {
-	err := repeatWhileOverloaded(ctx, func() (err error) {
-		if err = ctx.Err(); err == nil {
-			response, err = submitRequest(ctx, r.store, &pb.Request{RestoreStep: &pb.RestoreStep{Action: action, Fence: r.fence.WithRange(span), Records: records}})
-		}
-		return err
-	})
-	if response.GetOutcome() == pb.Outcome_OUTCOME_CONFLICT {
-		return nil, fmt.Errorf("%w: another restore has taken over keys of %v", ErrInUse, span)
-	}
-	return response, err
+func (r *Replacement) runStep(ctx context.Context, action pb.RestoreStep_Action) (*pb.RestoreStatus, error) {
+	return runRestoreStep(ctx, r.store, &pb.RestoreStep{Action: action, Fence: r.fence}, r.Ranges)
 }
 
 func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error {
+	if err := r.recordReplacement(ctx); err != nil {
+		return err
+	}
 	progress.TotalBytes.Store(r.spool.byteCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReplaceCount)
@@ -252,7 +263,8 @@ func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error
 	err := r.spool.visitBatches(func(records []*pb.Record, byteCount int) error {
 		group.Go(func() error {
 			for rest, end := records, keys.Successor(records[len(records)-1].Key); len(rest) > 0; {
-				response, err := r.sendStep(ctx, pb.RestoreStep_ACTION_LOAD, keys.Range{Start: rest[0].Key, End: end}, rest)
+				response, err := sendRestoreStep(ctx, r.store, &pb.RestoreStep{Action: pb.RestoreStep_ACTION_LOAD, Fence: r.fence, Records: rest},
+					keys.Range{Start: rest[0].Key, End: end})
 				if err != nil {
 					return err
 				}

@@ -61,6 +61,11 @@ func (r *Replacement) findLinkedPartitions(ctx context.Context, links []*pb.TxnL
 	for _, partition := range slices.Sorted(maps.Keys(r.laterTxns.OutsidePartitions)) {
 		linked = append(linked, keys.Range{Start: []byte(partition), End: keys.Successor([]byte(partition))})
 	}
+	// An earlier restore may have undone any transaction between its ranges.
+	everLinked := r.listLaterLinks(links, []Piece{{}})
+	for _, replaced := range keys.NewRangeSet(r.laterTxns.ReplacedTogether) {
+		linked = append(linked, everLinked.Intersect(replaced)...)
+	}
 	return append(linked, listUnarchived()...)
 }
 

@@ -61,6 +61,7 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 		return err
 	}
 	run.marker.value.RecoveryEpoch, run.marker.value.Archive = run.recovery.startEpoch, b.describeArchivedState()
+	run.marker.value.GuardID = drawGuardID()
 	if err := run.takeOwnership(ctx); err != nil {
 		return err
 	}
@@ -124,6 +125,7 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 	deleteMarker := func() error { return r.marker.updateValue(ctx, pastExpiry, func(*markerValue) {}) }
 	if r.marker.getValue().LoadID == "" {
 		if err := r.prepareCluster(ctx); errors.Is(err, ErrNotEmpty) {
+			defer r.removeWriteGuards(ctx)
 			return errors.Join(err, deleteMarker())
 		} else if err != nil {
 			return err
@@ -135,6 +137,7 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 	if err := r.recovery.checkResult(ctx, deleteMarker()); err != nil {
 		return err
 	}
+	r.removeWriteGuards(ctx)
 	if deleteDescendants(ctx, r.store, r.marks); r.missingCount == 0 {
 		return nil
 	}
@@ -146,6 +149,9 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	// Another restore may have begun, or even finished, before the marker was written.
 	if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
+		return err
+	}
+	if err := r.setWriteGuards(ctx); err != nil {
 		return err
 	}
 	lastVersion, err := getLastVersion(ctx, r.store)

@@ -28,6 +28,8 @@ type markerValue struct {
 	HasMaxLoadTimeout bool   `json:"has_max_load_timeout"`
 	// LoadID names the marks of the records. It is empty until the idempotency results are restored.
 	LoadID string `json:"load_id"`
+	// GuardID is the big-endian restore_id of the shards' write guards. A marker of v0.5.0 has none.
+	GuardID []byte `json:"guard_id,omitempty"`
 	// RecoveryEpoch is the recoveryCheck.startEpoch of the first run.
 	RecoveryEpoch uint64 `json:"recovery_epoch,omitempty"`
 	// Archive is set if the backup is a state of one.

@@ -93,7 +93,7 @@ func (r *restoreRun) restoreSection(ctx context.Context, next *section) error {
 // openLastMark returns the last key that earlier runs have handled.
 func (l *sectionLoad) openLastMark(ctx context.Context) (handledKey []byte, _ error) {
 	id := sha256.Sum256(fmt.Appendf(nil, "%s %x", l.marker.getValue().LoadID, l.section.FirstKey))
-	name := markName{start: l.section.FirstKey, id: id[:markIDBytes], parentGeneration: l.markGeneration}
+	name := markName{start: l.section.FirstKey, id: slices.Concat(l.marker.getValue().GuardID, id[:markIDBytes]), parentGeneration: l.markGeneration}
 	for ; ; name = l.mark.getChildName(0) {
 		if err := l.openMark(ctx, name); err != nil {
 			return nil, err
@@ -121,7 +121,7 @@ func (l *sectionLoad) openMark(ctx context.Context, name markName) (err error) {
 func (l *sectionLoad) followMark(ctx context.Context) error {
 	for ; ; l.earlierConflictCount = 0 {
 		if l.mark.state.ConflictCount > l.earlierConflictCount {
-			return fmt.Errorf("%w: another client wrote key %.100q during the restore", ErrNotEmpty, l.mark.state.FirstConflictingKey)
+			return fmt.Errorf("%w: another client wrote key %.100q, or many keys near it, during the restore", ErrNotEmpty, l.mark.state.FirstConflictingKey)
 		}
 		if !l.mark.isDivided() {
 			return nil

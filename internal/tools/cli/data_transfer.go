@@ -96,7 +96,8 @@ func classifyTransferError(err error) error {
 		return withExitCode(exitUnavailable, err)
 	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch),
 		errors.Is(err, pointintime.ErrNotArchived), errors.Is(err, backup.ErrNeedsForce), errors.Is(err, backup.ErrShardRecovered),
-		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys), errors.Is(err, backup.ErrPartial):
+		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys), errors.Is(err, backup.ErrPartial),
+		errors.Is(err, backup.ErrUnnamedCluster):
 		return withExitCode(exitConflict, err)
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, objectstore.ErrInvalidLocation):
 		return withExitCode(exitUsage, err)

@@ -21,6 +21,7 @@ cluster to their state in the backup. They reject all requests meanwhile.`
 	prefixes := flags.StringArray("prefix", nil, "restore only keys that start with this; may be repeated")
 	isReplacing := flags.Bool("replace", false, "discard the current records of each --prefix")
 	isForced := flags.Bool("force", false, "replace them even if that may undo part of a transaction, or if the backup is another cluster's")
+	backupClusterID := flags.String("backup-cluster-id", "", "the cluster of a backup by v0.4.0 or earlier, which names none")
 	command.MarkFlagsMutuallyExclusive("prefix", "verify-only")
 	command.MarkFlagsMutuallyExclusive("prefix", "partial")
 	restoreCluster := command.RunE
@@ -28,16 +29,16 @@ cluster to their state in the backup. They reject all requests meanwhile.`
 		switch err := encoding.decodeList(*prefixes); {
 		case err != nil:
 			return err
-		case len(*prefixes) == 0 && !*isReplacing && !*isForced:
+		case len(*prefixes) == 0 && !*isReplacing && !*isForced && *backupClusterID == "":
 			return restoreCluster(command, arguments)
 		case len(*prefixes) == 0:
-			return newUsageError("--replace and --force need --prefix")
+			return newUsageError("--replace, --force and --backup-cluster-id need --prefix")
 		case !*isReplacing:
 			return newUsageError("--prefix needs --replace, because it discards the current records")
 		case slices.Contains(*prefixes, ""):
 			return newUsageError("--prefix is empty; restore a whole backup into a new cluster")
 		}
-		replace := backup.ReplaceOptions{Force: *isForced, Notify: newProgressPrinter(command).printNotice}
+		replace := backup.ReplaceOptions{Force: *isForced, BackupClusterID: *backupClusterID, Notify: newProgressPrinter(command).printNotice}
 		replace.Resume, _ = flags.GetBool("resume")
 		for _, prefix := range *prefixes {
 			replace.Ranges = replace.Ranges.Add(keys.Range{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))})

@@ -16,6 +16,8 @@ import (
 type LaterTxns struct {
 	// OutsidePartitions has the home of each, or else its participants.
 	OutsidePartitions map[string]bool
+	// ReplacedTogether has the keys that later restores have replaced together with some of the ranges.
+	ReplacedTogether []keys.Range
 	// Ends cover the ranges. Each has the last version of the log that has been read.
 	Ends []piece.Descriptor
 
@@ -74,6 +76,10 @@ func (l *LaterTxns) addChange(change *statepb.TxnChange) {
 	case change.Intent != nil:
 		if partition := keys.Partition(change.Intent.Locks[0].Key); l.ranges.Contains(partition) {
 			l.homes[intentKey{change.Intent.Attempt.ID(), string(partition)}] = string(change.Intent.Attempt.Home)
+		}
+	case change.RenewedLinks != nil && len(l.ranges.Intersect(change.RenewedLinks.Range())) > 0:
+		for _, other := range change.RenewedLinks.Others {
+			l.ReplacedTogether = append(l.ReplacedTogether, other.CloneVT().Range())
 		}
 	case change.Release != nil:
 		key := intentKey{pb.TxnAttemptID{High: change.Release.IdHigh, Low: change.Release.IdLow}, string(keys.Partition(change.Release.Key))}

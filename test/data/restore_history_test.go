@@ -1,0 +1,143 @@
+package data_test
+
+import (
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/tools/backup"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+func TestSecondPrefixRestoreTearsNoTransactionThatTheFirstHasUndone(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, "p")
+	store, archive := connect(t, cluster.Endpoints()...), filepath.Join(t.TempDir(), "archive")
+	harness.RunOn(t, cluster, "archive", "start", archive).RequireSuccess(t)
+	beforeCheckout := createBackup(t, cluster)
+	require.NoError(t, putTogether(t, store, "order/1", "seat/1"))
+	afterCheckout := createBackup(t, cluster)
+	asOf := time.Now().Add(time.Second)
+	time.Sleep(time.Until(asOf) + time.Second)
+	restore := func(source []string, prefixes ...string) harness.Result {
+		arguments := append([]string{"restore", "--replace"}, source...)
+		for _, prefix := range prefixes {
+			arguments = append(arguments, "--prefix", prefix)
+		}
+		return harness.RunOn(t, cluster, arguments...)
+	}
+	for _, source := range [][]string{{afterCheckout}, {archive, "--as-of", asOf.Format(time.RFC3339Nano)}} {
+		restore([]string{beforeCheckout}, "order/", "seat/").RequireSuccess(t)
+		require.Eventually(t, func() bool {
+			return harness.Run(t, append([]string{"restore", "--verify-only"}, source...)...).ExitCode == 0
+		}, time.Minute, 100*time.Millisecond)
+		restore(source, "seat/").RequireFailure(t, exitConflict, `"order/1"`)
+		restore(source, "order/").RequireFailure(t, exitConflict, `"seat/1"`)
+		require.Empty(t, readValues(t, store))
+		restore(source, "order/", "seat/").RequireSuccess(t)
+		require.Len(t, readValues(t, store), 2)
+	}
+}
+
+func TestRetryOfWriteThatPrefixRestoreHasUndoneIsRejected(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, "seat/b")
+	store := connect(t, cluster.Endpoints()...)
+	hold := func(key string) error {
+		_, err := store.Put(t.Context(), key, []byte("held"), client.IfAbsent(), client.WithIdempotencyKey("cart"))
+		return err
+	}
+	require.NoError(t, hold("seat/c-kept"))
+	directory := createBackup(t, cluster)
+	for _, key := range []string{"seat/a-undone", "seat/c-undone", "table/1"} {
+		require.NoError(t, hold(key))
+	}
+	require.NoError(t, replaceSeats(t, hookedStore{store, func(*pb.RestoreStep) {}}, directory, false))
+	require.NoError(t, hold("seat/c-later"))
+	require.NoError(t, cluster.Restart(harness.NewContext(t), 0))
+
+	for _, key := range []string{"seat/c-kept", "seat/c-later", "table/1"} {
+		require.NoError(t, hold(key), key)
+	}
+	for _, key := range []string{"seat/a-undone", "seat/c-undone"} {
+		var rejected *client.RejectedError
+		require.ErrorAs(t, hold(key), &rejected)
+		require.Equal(t, client.ReasonResultsMissing, rejected.Reason)
+	}
+	require.Equal(t, []string{"seat/c-kept", "seat/c-later", "table/1"}, listKeys(t, store))
+}
+
+// advanceHookStore calls beforeAdvance before it sends records with a mark.
+type advanceHookStore struct {
+	*client.Client
+	beforeAdvance func()
+}
+
+func (s advanceHookStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	if request.Load.GetMark().GetAction() == pb.LoadMarkRequest_ACTION_ADVANCE {
+		s.beforeAdvance()
+	}
+	s.Client.Submit(request, timeout, done)
+}
+
+func TestRestoreRecreatesNoKeyThatWasDeletedBeforeItsLoad(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 1)
+	loadKeys(t, connect(t, source.Endpoints()...), "held", "a", "b", "n1", "p", "x", "z")
+	directory := createBackup(t, source)
+	verified, err := backup.Verify(t.Context(), directory, new(backup.Progress))
+	require.NoError(t, err)
+	defer verified.Close()
+	cluster := startCluster(t, 1)
+	store := connect(t, cluster.Endpoints()...)
+	err = verified.Restore(t.Context(), advanceHookStore{store, sync.OnceFunc(func() {
+		loadKeys(t, store, "sold", "b")
+		assert.NoError(t, store.Delete(t.Context(), "b"))
+		_, err := store.DeleteRange(t.Context(), "n", "o")
+		assert.NoError(t, err)
+		_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("c"), client.OpDelete("x")})
+		assert.NoError(t, err)
+		assert.Zero(t, harness.RunOn(t, cluster, "shard", "split", "2", "--at", "m").ExitCode)
+		assert.NoError(t, cluster.Restart(harness.NewContext(t), 0))
+	})}, new(backup.Progress))
+	require.ErrorIs(t, err, backup.ErrNotEmpty)
+	for range 2 {
+		require.Equal(t, exitConflict, harness.RunOn(t, cluster, "restore", directory, "--resume").ExitCode)
+	}
+	require.Equal(t, []string{"a", "p", "z"}, listKeys(t, store))
+
+	harness.RunOn(t, cluster, "delete", "--all").RequireSuccess(t)
+	harness.RunOn(t, cluster, "restore", directory).RequireSuccess(t)
+	require.Len(t, listKeys(t, store), 6)
+}
+
+func TestBackupWithoutClusterIDKeepsCheckOfTransactions(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	store, directory := connect(t, cluster.Endpoints()...), createBackup(t, cluster)
+	require.NoError(t, putTogether(t, store, "order/1", "seat/1"))
+	replace := func(backupClusterID string) error {
+		options := backup.ReplaceOptions{
+			Ranges: keys.RangeSet{{Start: []byte("seat/"), End: []byte("seat0")}}, BackupClusterID: backupClusterID, Notify: func(string) {},
+		}
+		replacement, err := backup.NewReplacement(t.Context(), store, options)
+		require.NoError(t, err)
+		defer replacement.Close()
+		source, err := backup.Open(t.Context(), directory, backup.ReadOptions{}, options.Ranges, new(backup.Progress))
+		require.NoError(t, err)
+		source.Manifest.ClusterID = ""
+		if err := replacement.ReadBackup(t.Context(), source, store.ClusterID(), new(backup.Progress)); err != nil {
+			return err
+		}
+		return replacement.Run(t.Context(), new(backup.Progress))
+	}
+	require.ErrorIs(t, replace(""), backup.ErrUnnamedCluster)
+	require.ErrorContains(t, replace(store.ClusterID()), `"order/1"`)
+}
