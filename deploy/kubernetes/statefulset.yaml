@@ -110,6 +110,9 @@ spec:
           resources:
             requests: {cpu: "4", memory: 16Gi}
             limits: {memory: 16Gi}
+          # The node reads its memory limit only at its start.
+          resizePolicy:
+            - {resourceName: memory, restartPolicy: RestartContainer}
           securityContext:
             runAsNonRoot: true
             allowPrivilegeEscalation: false
@@ -119,7 +122,11 @@ spec:
             - {name: data, mountPath: /var/lib/splitkv}
             - {name: certs, mountPath: /etc/splitkv/certs, readOnly: true}
             - {name: rollback-detector, mountPath: /dev/shm}
+            - {name: spool, mountPath: /tmp}
       volumes:
+        # For the commands that `kubectl exec` runs, such as import.
+        - name: spool
+          emptyDir: {}
         - name: certs
           secret: {secretName: splitkv-node, defaultMode: 0440}
         # It must outlive the pod, but not the host's boot. With an empty one, each new pod counts as a

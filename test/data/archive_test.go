@@ -190,3 +190,13 @@ func TestNodeAdoptsClientsHybridTimeWithinBound(t *testing.T) {
 	}
 	require.WithinRange(t, time.UnixMicro(batch.HybridTimeMicros), sentAt, time.Now().Add(maxRestoreError))
 }
+
+func TestStartInEmptiedLocationWritesNewBases(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, 1), filepath.Join(t.TempDir(), "archive")
+	loadKeys(t, connect(t, cluster.Endpoints()...), "in the base", "a")
+	harness.RunOn(t, cluster, "archive", "start", directory).RequireSuccess(t)
+	require.NoError(t, os.Rename(directory, directory+".lost"))
+	harness.RunOn(t, cluster, "archive", "start", directory).RequireSuccess(t)
+	require.Contains(t, harness.Run(t, "export", "--from-backup", directory, "--as-of", "latest").RequireSuccess(t), "in the base")
+}

@@ -143,7 +143,7 @@ func TestMergedLogIsReadOnceAndKeepsIntentsOfAllParents(t *testing.T) {
 	a.addSegment(6, 600, newIdleEntry(40), newIdleEntry(50))
 	state, err := a.replay(Options{Time: 45})
 	require.NoError(t, err)
-	require.Equal(t, 3, int(state.intents.table.GetStats().LockCount))
+	require.Equal(t, 3, state.intents.table.GetStats().LockCount)
 	require.EqualValues(t, 2*5, a.segmentReadCount.Load(), "one read of each segment for the rows, and one for the decisions")
 }
 
