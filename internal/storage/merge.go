@@ -23,7 +23,7 @@ type MergeSource struct {
 // Merge makes a durable store in directory, which must not exist, with the rows of all sources. It shares
 // their files, copies their memory tables, and blocks on I/O. After an error, the caller must remove directory.
 //
-// Writes wait for it, so all of its syncs run at once, at its end.
+// Writes wait for it, so its writes go ahead of flushes, and all of its syncs run at once, at its end.
 func (e *Engine) Merge(directory string, mark Mark, state []byte, sources ...MergeSource) (*Store, error) {
 	var databases []database.MergeSource
 	var unflushed []rowtable.Flush
@@ -56,8 +56,8 @@ func (e *Engine) Merge(directory string, mark Mark, state []byte, sources ...Mer
 		if err != nil {
 			return err
 		}
-		statePath, err := e.writeStateTable(db, stateRecord{mark, state}.encode)
-		if err != nil {
+		statePath := makeTemporaryPath(db, "state")
+		if err := e.writeStateFile(diskio.CutoverFS{FS: db.FS}, statePath, stateRecord{mark, state}.encode); err != nil {
 			return err
 		}
 		if err := db.Ingest(append(paths, statePath)); err != nil {
@@ -73,7 +73,7 @@ func (e *Engine) writeUnflushedRows(db *database.DB, flushes []rowtable.Flush) (
 	var files []*tablefile.Writer
 	createFile := func(int) (string, rowtable.File, error) {
 		path := makeTemporaryPath(db, fmt.Sprint(len(paths)))
-		file, err := e.NewTableWriter(path)
+		file, err := e.shared.Tables.Create(diskio.CutoverFS{FS: db.FS}, path)
 		if err == nil {
 			paths, files = append(paths, path), append(files, file)
 		}

@@ -84,7 +84,7 @@ func TestEarlierRowsAreFlushedBeforeMergePausesWrites(t *testing.T) {
 		})
 		s.completeMerge()
 		s.Greater(flushedBytes, int64(len(value)))
-	}, withUniformDisks, withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = 0 }))
+	}, withUniformDisks, withDefaultMemoryTables)
 }
 
 // M1, M6.

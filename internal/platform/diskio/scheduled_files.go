@@ -38,9 +38,12 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 			pieceBytes = f.limiter.getLargePieceBytes()
 		}
 		piece := data[count:min(count+pieceBytes, len(data))]
-		if f.category == UrgentCategory {
+		switch f.category {
+		case CutoverCategory:
+			f.limiter.admitAtOnce(len(piece), false)
+		case UrgentCategory:
 			f.limiter.bookPiece(len(piece), 1)
-		} else {
+		default:
 			f.limiter.admitPiece(len(piece), f.getTurnCount())
 		}
 		var pieceCount int

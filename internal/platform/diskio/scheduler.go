@@ -21,6 +21,8 @@ const (
 	IdleCategory vfs.DiskWriteCategory = "idle"
 	// UrgentCategory marks a file that a backlog of requests waits for. Only the bandwidth delays it.
 	UrgentCategory vfs.DiskWriteCategory = "urgent"
+	// CutoverCategory marks a file of bounded size for which a shard's writes are paused. Its pieces go ahead of all others.
+	CutoverCategory vfs.DiskWriteCategory = "cutover"
 
 	manifestCategory vfs.DiskWriteCategory = "pebble-manifest"
 )
@@ -130,6 +132,14 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	default:
 		return &backgroundReader{File: file, limiter: s.reads, keepsCore: keepsCore}, nil
 	}
+}
+
+// CutoverFS creates all files with CutoverCategory.
+type CutoverFS struct{ vfs.FS }
+
+// Create implements vfs.FS.
+func (c CutoverFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	return c.FS.Create(name, CutoverCategory)
 }
 
 // UnyieldingFS opens files for a task that yields the core between its own steps. Over a Scheduler,

@@ -49,6 +49,19 @@ func TestAllWritesShareOneBudget(t *testing.T) {
 	})
 }
 
+func TestCutoverWritesGoAheadOfFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := NewScheduler(vfs.NewMem(), testBytesPerSecond)
+		var writers sync.WaitGroup
+		startBackgroundWrites(t, fs, &writers, 8)
+		synctest.Wait()
+		start := time.Now()
+		require.NoError(t, WriteFile(CutoverFS{fs}, "copy", make([]byte, testBytesPerSecond/4), vfs.WriteCategoryUnspecified))
+		require.Less(t, time.Since(start), 350*time.Millisecond)
+		writers.Wait()
+	})
+}
+
 func TestLogWaitsBehindAtMostOnePiece(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := NewScheduler(vfs.NewMem(), testBytesPerSecond)

@@ -19,6 +19,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/leadership"
+	"github.com/finchline/splitkv/internal/shard/merge"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
@@ -59,6 +60,7 @@ type Shared struct {
 
 	// splitSpaceMutex makes a split's space check and its reservation atomic.
 	splitSpaceMutex sync.Mutex
+	mergeCopies     merge.CopyBudget
 }
 
 // Host is a replica's view of its node. No method blocks.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -51,9 +52,21 @@ func (c *splitCoordinator) planMerge(rightID ids.ShardID) (*pb.Split, error) {
 	return reshard.NewMergeRecord(left.Shard, view.Shard, max(l.group.lastIndex, l.shared.Log.Group(rightID).LastEntry().Index)), nil
 }
 
+// applyMergeRules makes the cutover wait for member where that of a split would not, because a merge relieves no load.
+func (c *splitCoordinator) applyMergeRules(member *reshard.Member, node ids.NodeID) {
+	l := c.leader
+	member.IsSlow, member.IsFlushing = false, member.Progress.GetBacklogBytes() > 0
+	if member.Progress == nil && l.shared.Peers.GetSilence(node) < responsiveTimeout && l.shared.Peers.IsLive(node) {
+		member.Progress = &pb.SplitProgress{} // Its node has just started.
+	}
+	if member.IsBehind() { // It reports its flush only after it has applied the begin entry.
+		c.reports.RestartStragglerWait(l.now)
+	}
+}
+
 // describeMergeFailure returns why the left parent should abort its running merge, or "".
 // It waits for no other split or merge, so two of them cannot deadlock.
-func (c *splitCoordinator) describeMergeFailure() string {
+func (c *splitCoordinator) describeMergeFailure(members []reshard.Member) string {
 	l, record := c.leader, c.leader.replica.applied.Split
 	if c.mergeID != record.Id {
 		c.mergeID, c.mergeStart = record.Id, l.now
@@ -70,10 +83,17 @@ func (c *splitCoordinator) describeMergeFailure() string {
 		return fmt.Sprintf("shard %d changed while the merge was starting", right.Id)
 	case reshard.IsRunning(other) && other.Id != record.Id:
 		return fmt.Sprintf("shard %d is in %s %d", right.Id, other.GetNoun(), other.Id)
-	case hasTimedOut:
-		return fmt.Sprintf("no majority of the nodes had both shards ready within %v", mergeTimeout)
+	case !hasTimedOut:
+		return ""
+	case other.GetId() != record.Id:
+		return fmt.Sprintf("shard %d has not joined the merge within %v; it needs a leader, and waits for its replicas to catch up", right.Id, mergeTimeout)
 	}
-	return ""
+	for index, member := range members {
+		if member.IsBehind() || member.IsFlushing {
+			return fmt.Sprintf("node %d has not applied and flushed both shards within %v", l.replica.applied.Shard.Replicas[index].NodeId, mergeTimeout)
+		}
+	}
+	return fmt.Sprintf("no majority of the nodes had both shards ready within %v", mergeTimeout)
 }
 
 // ReceiveMerge takes a record that the left parent has applied, and whose right parent is the replica's shard.
@@ -94,9 +114,16 @@ func (r *Replica) ReceiveMerge(record *pb.Split) {
 func (c *splitCoordinator) claim(record *pb.Split) {
 	l, applied := c.leader, &c.leader.replica.applied
 	if reshard.IsRunning(record) && len(l.controls) == 0 && l.canPropose() && (applied.StartIsAutomatic || !record.Automatic) &&
-		applied.Shard.EqualVT(record.Parents[1].Shard) && reshard.CheckBegin(applied.Shard, applied.Split) == nil && c.hasReachedLogTime() {
+		applied.Shard.EqualVT(record.Parents[1].Shard) && reshard.CheckBegin(applied.Shard, applied.Split) == nil &&
+		!c.hasMemberBehind() && c.hasReachedLogTime() {
 		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitBegin{SplitBegin: record}}, nil, func(bool) {})
 	}
+}
+
+// hasMemberBehind reports whether the claim must wait. The left parent's leader, which decides, does not see this log.
+func (c *splitCoordinator) hasMemberBehind() bool {
+	c.claimDeadline = c.leader.now + responsiveTimeout
+	return slices.ContainsFunc(c.measureLags(), reshard.Member.IsBehind)
 }
 
 // followMerge ends the right parent's claim as the left parent has decided.

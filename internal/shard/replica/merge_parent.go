@@ -9,14 +9,6 @@ import (
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 )
 
-// Writes wait for the copy of a frozen parent's memory tables, and concurrent merges share the disk.
-const (
-	// maxMergeFlushBytes bounds those of a replica that is ready for a merge.
-	maxMergeFlushBytes = 8 << 20
-	// maxEarlyRowBytes is the bound until the rows from before the merge's begin entry are flushed.
-	maxEarlyRowBytes = 256 << 10
-)
-
 // MergeParent is a replica that has frozen for a merge.
 type MergeParent struct {
 	merge.Parent
@@ -53,7 +45,7 @@ func (a *applier) enterMergeState(control *statepb.Control) {
 // flushBeforeMerge precedes a merge's commit entry. A parent keeps its memory tables until the child has a copy,
 // which on a lagging node takes long, so one that holds more than a ready replica flushes them too.
 func (a *applier) flushBeforeMerge() {
-	if a.sealedIndex < a.Entry.Index && a.store.MemoryBytes() > 2*maxMergeFlushBytes {
+	if a.sealedIndex < a.Entry.Index && a.store.MemoryBytes() > 2*merge.MaxCopyBytes {
 		a.flush()
 	}
 }
@@ -62,39 +54,70 @@ func (a *applier) flushBeforeMerge() {
 func (s *splitReporter) checkMergedChild() {
 	r := s.replica
 	if s.hasChildren = r.shared.LifeCycle.HasCreated(ids.ShardID(r.applied.Split.LeftId)); s.hasChildren {
+		r.shared.mergeCopies.Remove(r.shardID)
 		r.shared.Runtime.After(memoryReleaseDelay, r.applied.store.ReleaseMemory)
 	}
 }
 
-// prepareMerge flushes until little is left in memory, and reports whether the replica is ready for the cutover.
+// prepareMerge reports whether the replica is ready for the cutover.
 func (s *splitReporter) prepareMerge() (isReady bool) {
 	r := s.replica
 	var readyID uint64
-	switch store, beginIndex := r.applied.store, ids.Index(r.applied.Split.GetBeginIndex()); {
-	case !reshard.IsRunning(r.applied.Split):
-	case store.MemoryBytes() > maxMergeFlushBytes:
-		r.FlushThrough(r.applied.Entry.Index)
-	case store.MemoryBytes() > maxEarlyRowBytes && store.DurableIndex() < beginIndex:
-		r.FlushThrough(beginIndex)
-	case r.group.leaderID != 0 && !r.recovery.isActive() && !r.applier.isPending() && r.GetStoreFailure() == nil && !r.shared.isDiskFull() &&
-		r.applied.Entry.Index >= s.previousCommit:
-		readyID = r.applied.Split.Id
+	var backlogBytes int64
+	if reshard.IsRunning(r.applied.Split) {
+		// A replica whose disk has failed is neither ready nor awaited.
+		if byteCount := s.flushForMerge(); r.GetStoreFailure() == nil && !r.shared.isDiskFull() {
+			backlogBytes = byteCount
+			if byteCount == 0 && r.group.leaderID != 0 && !r.recovery.isActive() && !r.applier.isPending() && r.applied.Entry.Index >= s.previousCommit {
+				readyID = r.applied.Split.Id
+			}
+		}
 	}
 	s.previousCommit = r.group.commit
 	s.readyMergeID.Store(readyID)
+	s.mergeBacklogBytes.Store(backlogBytes)
 	return readyID != 0
+}
+
+// flushForMerge keeps the memory tables small, and returns their size if the child must not copy that much, or else zero.
+func (s *splitReporter) flushForMerge() (backlogBytes int64) {
+	r := s.replica
+	store, record := r.applied.store, r.applied.Split
+	byteCount := store.MemoryBytes()
+	limit := r.shared.mergeCopies.UpdateLimit(r.shardID, record.Id, byteCount, r.shared.Host.GetResourceSignals().DiskBytesPerSecond, r.shared.Runtime.Elapsed())
+	hasEarlyRows := store.DurableIndex() < ids.Index(record.BeginIndex)
+	switch {
+	case byteCount <= merge.MinCopyBytes:
+		return 0
+	case limit == 0: // A flush would only delay those of the earlier merges.
+	case byteCount > limit/2: // All nodes must be within their limits at once, so a flush starts early.
+		r.FlushThrough(r.applied.Entry.Index)
+	case hasEarlyRows:
+		r.FlushThrough(ids.Index(record.BeginIndex))
+	}
+	if byteCount > limit || hasEarlyRows {
+		return byteCount
+	}
+	return 0
 }
 
 // measureMerge is the left parent's report. It is ready only once the right one on the same node has applied its claim.
 func (s *splitReporter) measureMerge() *pb.SplitProgress {
-	record := s.replica.applied.Split
-	switch right := s.replica.shared.Host.GetReplica(ids.ShardID(record.Parents[1].Id)); {
-	case !s.prepareMerge():
-		return &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_CUT, WaitingFor: "the left parent's flush"}
-	case right == nil || right.reporter.readyMergeID.Load() != record.Id:
-		return &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_CUT, WaitingFor: "the right parent's claim and flush"}
+	record, isReady := s.replica.applied.Split, s.prepareMerge()
+	right := s.replica.shared.Host.GetReplica(ids.ShardID(record.Parents[1].Id))
+	report := &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_CUT, BacklogBytes: uint64(s.mergeBacklogBytes.Load())}
+	if right != nil && right.View().Split.GetId() == record.Id {
+		report.BacklogBytes += uint64(right.reporter.mergeBacklogBytes.Load())
 	}
-	return &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_READY}
+	switch {
+	case !isReady:
+		report.WaitingFor = "the left parent's flush"
+	case right == nil || right.reporter.readyMergeID.Load() != record.Id:
+		report.WaitingFor = "the right parent's claim and flush"
+	default:
+		return &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_READY}
+	}
+	return report
 }
 
 // sendToRightParent does nothing unless the replica is the left parent of record, which it must have applied. Any task may call it.

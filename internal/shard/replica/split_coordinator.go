@@ -41,6 +41,8 @@ type splitCoordinator struct {
 	// mergeStart is the first tick of the merge with mergeID.
 	mergeID    uint64
 	mergeStart time.Duration
+	// Until claimDeadline, a left parent is asking for a claim, and backlogs decide on it.
+	claimDeadline time.Duration
 }
 
 // begin chooses the keys, allocates the IDs, and logs the begin entry.
@@ -208,16 +210,17 @@ func (c *splitCoordinator) tick() {
 	l := c.leader
 	applied := &l.replica.applied
 	if !reshard.IsRunning(applied.Split) || applied.Split.HasRightParent(l.replica.shardID) {
-		c.pressure, c.catchUpStarts, c.backlogs = 0, nil, nil
+		if c.pressure, c.catchUpStarts = 0, nil; l.now >= c.claimDeadline {
+			c.backlogs = nil
+		}
 		c.followMerge()
 		return
 	}
-	var members []reshard.Member
 	var ready []ids.ReplicaID
-	catchUpStarts, backlogs := make(map[ids.ReplicaID]time.Duration), make(map[ids.ReplicaID]*reshard.Backlog)
-	for _, replica := range applied.Shard.Replicas {
-		member := reshard.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.canTakeOver(replica.ReplicaID())}
-		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
+	members, catchUpStarts := c.measureLags(), make(map[ids.ReplicaID]time.Duration)
+	for index, replica := range applied.Shard.Replicas {
+		member := &members[index]
+		if member.Progress = c.getProgress(replica.ReplicaID()); member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
 			member.Progress = &pb.SplitProgress{} // alive, but it has not applied the begin entry
 		}
 		// The node's silence counts too, or each new leader would wait the whole timeout again.
@@ -225,26 +228,25 @@ func (c *splitCoordinator) tick() {
 		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
 		member.IsLeader = replica.ReplicaID() == l.replica.id
 		member.DefersCut = member.IsLeader && applied.staging != nil && applied.staging.Progress().IsDeferred
-		if member.IsCatchingUp = c.isCatchingUp(replica); member.IsCatchingUp {
+		if member.IsCatchingUp {
 			catchUpStarts[replica.ReplicaID()] = cmp.Or(c.catchUpStarts[replica.ReplicaID()], l.now)
 		}
-		if id, byteCount := replica.ReplicaID(), c.estimateMissingBytes(replica); byteCount >= reshard.MinBacklogBytes && !member.Current {
-			backlogs[id] = cmp.Or(c.backlogs[id], &reshard.Backlog{})
-			member.IsReceivingBacklog = backlogs[id].Update(byteCount, l.now)
+		if applied.Split.IsMerge() {
+			c.applyMergeRules(member, replica.NodeID())
 		}
-		if members = append(members, member); member.IsReady() {
+		if member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}
 	}
 	decision := c.reports.Decide(members, l.now)
-	c.pressure, c.catchUpStarts, c.backlogs = decision.Pressure, nil, backlogs
+	c.pressure, c.catchUpStarts = decision.Pressure, nil
 	if decision.HasMajority {
 		c.catchUpStarts = catchUpStarts
 		decision.AbortReason = c.describeSlowCatchUp()
 	}
 	if applied.Split.IsMerge() {
 		l.replica.sendToRightParent(applied.Split)
-		decision.AbortReason = cmp.Or(decision.AbortReason, c.describeMergeFailure())
+		decision.AbortReason = cmp.Or(decision.AbortReason, c.describeMergeFailure(members))
 	}
 	switch {
 	case len(l.controls) > 0 || !l.canPropose():
@@ -254,6 +256,22 @@ func (c *splitCoordinator) tick() {
 		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
 		l.submitControl(reshard.NewCommit(applied.Split, c.chooseLeaders(ready)), nil, func(bool) {})
 	}
+}
+
+// measureLags returns the shard's members, in order, with only the fields that describe their logs.
+func (c *splitCoordinator) measureLags() (members []reshard.Member) {
+	l, backlogs := c.leader, make(map[ids.ReplicaID]*reshard.Backlog)
+	for _, replica := range l.replica.applied.Shard.Replicas {
+		id := replica.ReplicaID()
+		member := reshard.Member{Current: l.followers.canTakeOver(id), IsCatchingUp: c.isCatchingUp(replica)}
+		if byteCount := c.estimateMissingBytes(replica); byteCount >= reshard.MinBacklogBytes && !member.Current {
+			backlogs[id] = cmp.Or(c.backlogs[id], &reshard.Backlog{})
+			member.IsReceivingBacklog = backlogs[id].Update(byteCount, l.now)
+		}
+		members = append(members, member)
+	}
+	c.backlogs = backlogs
+	return members
 }
 
 // isCatchingUp is reshard.Member.IsCatchingUp. A member that has not logged the recent entries is of no use

@@ -40,6 +40,8 @@ type splitReporter struct {
 
 	// readyMergeID is the merge for whose cutover the replica is ready, or zero. Any task may read it.
 	readyMergeID atomic.Uint64
+	// mergeBacklogBytes is the size of the memory tables while that merge must wait for their flush, or zero. Any task may read it.
+	mergeBacklogBytes atomic.Int64
 	// committedMergeID is a merge that the left parent has committed.
 	committedMergeID uint64
 	// previousCommit is the commit index at the last tick of a merge.

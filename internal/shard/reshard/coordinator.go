@@ -38,6 +38,9 @@ func (c *Coordinator) GetProgress(splitID ids.SplitID, member ids.ReplicaID, min
 	return nil
 }
 
+// RestartStragglerWait gives the members that are not ready as long as if a majority had only now become ready.
+func (c *Coordinator) RestartStragglerWait(now time.Duration) { c.majorityTime = now }
+
 // Decide returns the leader's next step. It must be called periodically.
 func (c *Coordinator) Decide(members []Member, now time.Duration) Decision {
 	decision := decide(members, now-c.startTime, now-c.majorityTime)

@@ -30,7 +30,12 @@ type Member struct {
 	IsCatchingUp bool
 	// IsReceivingBacklog is whether its Backlog is awaited. If another member failed at the cutover, every write would wait for that.
 	IsReceivingBacklog bool
+	// IsFlushing is whether it holds too much of a merge's parents in memory. It would have the child only after writing all that.
+	IsFlushing bool
 }
+
+// IsBehind reports whether the member is receiving or applying a backlog of the log that the cutover waits for.
+func (m Member) IsBehind() bool { return m.IsCatchingUp || m.IsReceivingBacklog }
 
 // IsReady reports whether the member could serve a child at once.
 func (m Member) IsReady() bool {
@@ -86,7 +91,7 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 	}
 	decision := Decision{HasMajority: builtCount >= majority}
 	decision.Commit = readyCount >= majority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10)) &&
-		!slices.ContainsFunc(members, func(member Member) bool { return member.IsCatchingUp || member.IsReceivingBacklog })
+		!slices.ContainsFunc(members, func(member Member) bool { return member.IsBehind() || member.IsFlushing })
 	// A lone slow replica slows nobody: it drops its staging stores at the cap.
 	if len(pressures) >= majority {
 		slices.Sort(pressures)

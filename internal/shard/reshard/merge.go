@@ -24,6 +24,9 @@ import (
 // in memory. The child has the higher log time and version counter, and the union of the parents' retry results,
 // locks, decisions and fences. A node that lacks a parent, or whose build fails, gets a snapshot.
 //
+// The child must survive one failure at once. So the claim and the commit each wait for their parent's members that
+// are behind, and the commit for every node that is flushing. A merge is never urgent: it aborts rather than leave those.
+//
 // An abort raises the generation. Any newer route of the left parent's keys so proves the abort to
 // a parent that has not frozen, however often those keys have since split or moved.
 
