@@ -79,10 +79,9 @@ So the time still grows, by about 15 ms for each million retained entries: under
 was killed, and its shards took a write 1.5 s later, election included. Its index files had 18 MiB, and were in the page cache. Each costs two small reads otherwise.
 
 An index file is only a cache, bound to its segment's size and first batch header, because 7502f6a shrinks segments without knowing of it. It also records the shrink, so a restart no longer sorts every segment again.
-Damage in an indexed segment is found by the first read of the entry. That stops the node as before, and deletes the index file, so the next start refuses the log instead of failing again later.
+Damage in an indexed segment is found by the first read of the entry. That stops the node as before, and deletes the index file, so the next start refuses the log instead of failing again later. [CRASH-23](bug-crash-23-damaged-held-entry.md) has since changed both.
 
 ## Remaining
 
-- Damage in entries that are only held should drop the hold, not stop the node.
 - A catch-up triples p99 on shared cores, because it does not yield to foreground writes.
 - A parent retires 5 minutes after its split, so a node that is away for longer gets snapshots of that shard's children.

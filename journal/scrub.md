@@ -21,7 +21,7 @@ That alone deadlocks: two replicas with latent damage each wait for the other to
 
 An idle node may never fill its active segment, so a damaged one is sealed at once. Its file is deleted, not reused. No entries are rewritten meanwhile, because a read of a damaged one ends the process.
 
-**Limits.** Older retained entries go too, so an absent member may need a snapshot. Entries that are not applied, as without a majority, keep the segment until they are. A request that reads a damaged entry before the repair still stops the node. `MANIFEST`, `FORMAT` and `FORMATION` are checked only at a start.
+**Limits.** Older retained entries go too, so an absent member may need a snapshot. Entries that are not applied, as without a majority, keep the segment until they are. [A read that finds damage](bug-crash-23-damaged-held-entry.md) now starts the same repair. `MANIFEST`, `FORMAT` and `FORMATION` are checked only at a start.
 
 ## Reads and pace
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -64,10 +65,7 @@ func (t *logTruncator) releaseLog() {
 			r.FlushThrough(blocker.Through)
 		}
 	}
-	blockers, forcedIndexes := log.ListBlockers(plan.KeepBytes), map[ids.ShardID]ids.Index{}
-	for _, blocker := range log.ListBlockers(plan.HoldBytes) {
-		forcedIndexes[blocker.Shard] = blocker.Through
-	}
+	blockers, forcedIndexes, damagedIndexes := log.ListBlockers(plan.KeepBytes), t.mapBlockers(plan.HoldBytes), t.mapBlockers(math.MaxInt64)
 	for _, retained := range t.node.shared.Catalog.ListRetainedLogs() {
 		t.releaseRetainedLog(retained, forcedIndexes[retained.Group], plan.IsDiskLow && slices.ContainsFunc(blockers, func(blocker raftlog.Blocker) bool {
 			return blocker.Shard == retained.Group
@@ -76,10 +74,13 @@ func (t *logTruncator) releaseLog() {
 	isAnyHeld := false
 	for _, blocker := range blockers {
 		isAnyHeld = isAnyHeld || t.isHeld(blocker.Shard)
-		request := retention.Request{Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow}
+		request := retention.Request{
+			Through: blocker.Through, ForcedThrough: forcedIndexes[blocker.Shard], DamagedThrough: damagedIndexes[blocker.Shard], IsDiskLow: plan.IsDiskLow,
+		}
+		needsRelease := plan.IsOverLimit || request.DamagedThrough != 0
 		if r := t.node.replicas.get(blocker.Shard); r != nil {
-			r.ReleaseLog(request, plan.IsOverLimit)
-		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED && plan.IsOverLimit {
+			r.ReleaseLog(request, needsRelease)
+		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED && needsRelease {
 			t.node.replicas.requestLogRelease(record)
 		}
 	}
@@ -87,6 +88,15 @@ func (t *logTruncator) releaseLog() {
 		log.IndexSegments(plan.KeepBytes)
 	}
 	t.rewriteBlockers(max(2*plan.KeepBytes, 2*plan.FlushBytes, t.node.shared.Config.LogRetainBytes/minRewriteAgeDivisor))
+}
+
+// mapBlockers returns the last index of each group beyond the newest keepBytes. A damaged segment is beyond any.
+func (t *logTruncator) mapBlockers(keepBytes int64) map[ids.ShardID]ids.Index {
+	indexes := map[ids.ShardID]ids.Index{}
+	for _, blocker := range t.node.shared.Log.ListBlockers(keepBytes) {
+		indexes[blocker.Shard] = blocker.Through
+	}
+	return indexes
 }
 
 func (t *logTruncator) planRetention() retention.Plan {

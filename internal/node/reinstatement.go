@@ -132,6 +132,11 @@ func (s *replicaSet) reinstateReplica(record *statepb.Catalog) error {
 	if _, err := s.shared.Log.Group(shard).Term(uint64(mark.Index)); err != nil {
 		return fmt.Errorf("%w: it holds index %d", errStoreMismatch, mark.Index)
 	}
+	if s.shared.Log.HasDamagedSegment() {
+		if err := s.shared.Log.Group(shard).VerifyEntries(mark.Index); err != nil {
+			return err
+		}
+	}
 	if err := s.shared.Engine.VerifyDirectory(directory, func() (isCanceled bool) {
 		s.mu.RLock()
 		defer s.mu.RUnlock()

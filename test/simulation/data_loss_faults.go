@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/storage/catalog"
-	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // runDataLossFaults runs the cluster for duration. It wipes, restores or damages a disk
@@ -79,14 +77,8 @@ func (c *Cluster) corruptFile(m *Machine, directory, suffix string) {
 		offset := c.Rand().Int64N(info.Size())
 		if suffix == ".log" { // most of a log block is padding
 			offset -= offset % logBlockBytes * 15 / 16
-			m.damagedSegments = append(m.damagedSegments, path.Base(name))
 		}
 		c.Logf("%s: corrupt %s at %d", m.Name, name, offset)
 		c.requireNoError(m.Disk.CorruptByte(name, offset), "corrupt a file")
 	}
-}
-
-// isInjectedLogDamage reports whether err names a segment that corruptFile has damaged. A start reads only a segment's index.
-func (m *Machine) isInjectedLogDamage(err error) bool {
-	return errors.Is(err, raftlog.ErrCorrupt) && slices.ContainsFunc(m.damagedSegments, func(name string) bool { return strings.Contains(err.Error(), name) })
 }

@@ -89,7 +89,7 @@ func (i *incarnation) join(token uint64) {
 // fail ends the process, which a supervisor then restarts.
 func (i *incarnation) fail(err error) {
 	if m := i.machine; !i.isDead {
-		if !i.mayFail && !m.isInjectedLogDamage(err) && !errors.Is(err, node.ErrMachineRestored) && !errors.Is(err, node.ErrRetired) {
+		if !i.mayFail && !errors.Is(err, node.ErrMachineRestored) && !errors.Is(err, node.ErrRetired) {
 			m.cluster.Failf("%s failed without a disk fault: %v", m.Name, err)
 		}
 		m.cluster.Logf("%s: failed: %v", m.Name, err)

@@ -59,8 +59,6 @@ type Machine struct {
 	foundingDisk *sim.Disk
 	// unusedTokens stands for that field of the FORMATION file.
 	unusedTokens []uint64
-	// damagedSegments has the names of the log files that corruptFile has changed.
-	damagedSegments []string
 }
 
 // IsRunning reports whether the machine has a started node, which may be paused.

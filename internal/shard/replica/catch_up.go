@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,8 @@ type catchUpChunk struct {
 type raftLog struct {
 	*raftlog.Group
 	replica *Replica
+	// damage points to group.damage.
+	damage *error
 }
 
 // Entries returns no entry, rather than wait for the disk or add to a long queue, when a leader
@@ -44,7 +47,7 @@ type raftLog struct {
 func (s raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	r := s.replica
 	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != raftgroup.MaxMessageBytes {
-		return s.Group.Entries(low, high, maxBytes)
+		return s.readEntries(low, high, maxBytes)
 	}
 	if c := &r.leader.catchUp; c.isLinkBusy(ids.Index(low)) {
 		if !slices.Contains(c.withheld, ids.Index(low)) {
@@ -57,6 +60,23 @@ func (s raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	entries := r.leader.catchUp.take(ids.Index(low))
 	return entries[:min(uint64(len(entries)), high-low)], nil
+}
+
+// readEntries hides damage from Raft, which would panic. A follower's request for applied entries waits until they are
+// truncated. If the replica itself needs them, Raft gets a placeholder, and no later output of the group is used.
+func (s raftLog) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if *s.damage == nil {
+		entries, err := s.Group.Entries(low, high, maxBytes)
+		switch {
+		case !errors.Is(err, raftlog.ErrCorrupt):
+			return entries, err
+		case ids.Index(low) <= s.replica.applied.Entry.Index && maxBytes == raftgroup.MaxMessageBytes:
+			return nil, nil
+		}
+		*s.damage = err
+	}
+	term, err := s.Term(low)
+	return []*raftpb.Entry{{Index: &low, Term: &term}}, err
 }
 
 // isLinkBusy reports whether each follower that waits for the entry at index has a long queue.
@@ -106,7 +126,7 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 	c.chunks = append(c.chunks[max(len(c.chunks)+1-maxCatchUpChunks, 0):], chunk)
 	end := l.replica.applied.Entry.Index + 1
 	l.shared.Runtime.Go(func() {
-		// After a truncation Raft sends a snapshot, and after any other error the log stops the node.
+		// After a truncation, which also follows damage, Raft sends a snapshot. After any other error the log stops the node.
 		entries, err := l.group.log.Entries(uint64(first), uint64(end), raftgroup.MaxMessageBytes)
 		l.replica.post(func() {
 			if chunk.entries = entries; err != nil {

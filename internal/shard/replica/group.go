@@ -35,6 +35,8 @@ type group struct {
 	matcher recovery.LogMatcher
 	// discardedTerm, if not zero, means that the replica is closing to delete its uncommitted entries from that term on.
 	discardedTerm ids.Term
+	// damage, if set, is the failed read of an entry that the replica has yet to apply. It stops the replica.
+	damage error
 
 	pendingSyncCount int
 	refusal          appendRefusal
@@ -49,7 +51,7 @@ func newGroup(r *Replica, isAppointed bool) *group {
 	g.log.SetTruncatedChecksum(r.applied.Entry, r.applied.EntryChecksum)
 	g.matcher = recovery.LogMatcher{Log: g.log, LedTerm: ids.Term(r.shared.Catalog.Get(r.shardID).LedTerm)}
 	g.raft = raftgroup.New(raftgroup.Options{
-		ID: r.id, Log: raftLog{g.log, r}, Applied: r.applied.DescribeForRaft(), Logger: r.logger, IsAppointed: isAppointed,
+		ID: r.id, Log: raftLog{g.log, r, &g.damage}, Applied: r.applied.DescribeForRaft(), Logger: r.logger, IsAppointed: isAppointed,
 	})
 	g.setStatus(g.raft.GetStatus())
 	return g
@@ -77,8 +79,11 @@ func (g *group) hasRoomFor(message *raftpb.Message) bool {
 }
 
 func (g *group) processReady() {
-	for g.raft.HasOutput() {
+	for g.damage == nil && g.raft.HasOutput() {
 		output := g.raft.TakeOutput()
+		if g.damage != nil {
+			return
+		}
 		g.setStatus(output.Status)
 		if g.isLeader() && g.matcher.LedTerm != g.term {
 			g.recordLedTerm()

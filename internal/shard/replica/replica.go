@@ -279,7 +279,10 @@ func (r *Replica) NotifyPeerChange(node ids.NodeID) {
 // processBatch runs after each batch of tasks, so that they share one Ready and one proposal.
 func (r *Replica) processBatch() {
 	for !r.closed {
-		r.group.processReady()
+		if r.group.processReady(); r.group.damage != nil {
+			r.shared.LifeCycle.MarkCorrupt(r, r.group.damage)
+			return
+		}
 		r.releaseAppends()
 		r.recovery.finishIfCaughtUp()
 		r.updateLeader()

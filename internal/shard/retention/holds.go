@@ -67,6 +67,8 @@ type Log interface {
 type Request struct {
 	// Through is the last entry that only a hold keeps, and ForcedThrough the last that only an urgent one does.
 	Through, ForcedThrough ids.Index
+	// DamagedThrough is the last entry in or before a damaged segment, which no hold keeps.
+	DamagedThrough ids.Index
 	// IsDiskLow drops every hold that is in the way.
 	IsDiskLow bool
 }
@@ -106,7 +108,7 @@ func (h *Holds) Release(request Request, log Log, copyBytes int64) (through ids.
 			reason = ReasonDiskLow
 		case hold.Owner.Kind != KindWatch && hold.Owner.Kind != KindArchive && log.BytesAfter(hold.After) > copyBytes:
 			reason = ReasonHoldLimit
-		case hold.After < request.ForcedThrough && !hold.IsUrgent:
+		case hold.After < request.ForcedThrough && !hold.IsUrgent, hold.After < request.DamagedThrough:
 			reason = ReasonLogLimit
 		default:
 			through = min(through, hold.After)

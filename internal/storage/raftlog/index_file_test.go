@@ -48,8 +48,10 @@ func TestOpenSkipsIndexedSegmentUntilAReadFindsItsDamage(t *testing.T) {
 
 	_, err := h.log.Group(1).Entries(1, 20, math.MaxUint64)
 	require.ErrorIs(t, err, ErrCorrupt)
-	require.Len(t, h.failures, 1)
-	require.ErrorIs(t, h.tryOpen(), ErrCorrupt)
+	require.True(t, h.log.HasDamagedSegment())
+	require.Empty(t, h.failures)
+	require.Equal(t, expected, h.openLog().readAllEntries(2), "a start before the repair")
+	require.ErrorIs(t, h.log.Group(1).VerifyEntries(0), ErrCorrupt)
 }
 
 func TestBadIndexFileChangesNoEntry(t *testing.T) {

@@ -45,8 +45,8 @@ type Options struct {
 	CacheBytes int64
 	// OnSynced is called after each sync, before any done callback.
 	OnSynced func(Position)
-	// OnFailure is called once, from any task, after a failed write or sync or
-	// an unreadable entry. No later sync is acknowledged.
+	// OnFailure is called once, from any task, after a failed write or sync, or
+	// a failed read that shows no damage. No later sync is acknowledged.
 	OnFailure func(error)
 }
 

@@ -141,9 +141,16 @@ func TestDamagedEntryIsNeverServed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = h.log.Group(1).Entries(1, 2, math.MaxUint64)
 	require.ErrorIs(t, err, ErrCorrupt)
-	require.Equal(t, []error{err}, h.failures)
-	h.log.Append(func() { t.Error("done ran after a failed read") })
-	require.ErrorIs(t, h.closeLog(), ErrCorrupt)
+	_, err = h.log.Group(1).Entries(1, 2, math.MaxUint64)
+	require.ErrorIs(t, err, ErrCorrupt)
+
+	h.runtime.advanceTime(time.Second)
+	require.Equal(t, []Blocker{{Shard: 1, Through: 1}}, h.log.ListBlockers(math.MaxInt64))
+	h.appendDurably(Write{Shard: 1, TruncateThrough: 1})
+	h.runtime.advanceTime(time.Second)
+	require.False(t, h.log.HasDamagedSegment())
+	require.Empty(t, h.failures)
+	require.EqualValues(t, 1, h.openLog().log.Group(1).LastEntry().Index)
 }
 
 func TestAppendPanicsOnGap(t *testing.T) {

@@ -62,21 +62,33 @@ func (g *Group) ListChanges(after, through ids.Index) (indexes []ids.Index) {
 }
 
 // Entries implements raft.Storage. The caller owns the returned slice. Entries
-// that left the cache are read from disk; if that fails, the log fails and
-// Entries returns the cause.
+// that left the cache are read from disk. If one is damaged, the error matches ErrCorrupt,
+// and its segment is repaired as after ScrubSegment. After any other failed read, the log fails.
 func (g *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	for {
 		entries, uncached, err := g.collectEntries(ids.Index(low), ids.Index(high), maxBytes)
 		if err != nil {
 			return nil, err
 		}
-		switch err := readEntries(low, uncached, entries); {
+		failed, err := readEntries(low, uncached, entries)
+		if isDamage(err) { // The repair costs held entries, so a second read must confirm the damage.
+			failed, err = readEntries(low, uncached, entries)
+		}
+		switch {
 		case err == nil:
 			return entries, nil
 		case errors.Is(err, errSegmentFreed):
 			// The entries were dropped meanwhile. The next attempt sees how.
 		case errors.Is(err, ErrClosed):
 			return nil, err
+		case isDamage(err):
+			if g.log.segments.markDamaged(failed) {
+				g.log.options.Logger.Error("a read has found damage in the raft log; dropping the log through that segment", "shard", g.shard, "error", err)
+			}
+			if !errors.Is(err, ErrCorrupt) {
+				err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+			}
+			return nil, fmt.Errorf("shard %d: %w", g.shard, err)
 		default:
 			err = fmt.Errorf("shard %d: %w", g.shard, err)
 			g.log.fail(err)
@@ -116,8 +128,7 @@ type uncachedSlot struct {
 }
 
 // readEntries reads slots into entries, whose first element has the index low.
-// After damage it deletes the segment's index file, so that the next Open finds the damage too.
-func readEntries(low uint64, slots []uncachedSlot, entries []*raftpb.Entry) error {
+func readEntries(low uint64, slots []uncachedSlot, entries []*raftpb.Entry) (failed *segment, _ error) {
 	for len(slots) > 0 {
 		segment, start := slots[0].segment, slots[0].extent.offset
 		count := 1
@@ -127,20 +138,30 @@ func readEntries(low uint64, slots []uncachedSlot, entries []*raftpb.Entry) erro
 			count++
 		}
 		buffer := make([]byte, slots[count-1].extent.end()-start)
-		if err := segment.readAt(buffer, start); errors.Is(err, errSegmentFreed) || errors.Is(err, ErrClosed) {
-			return err
-		} else if err != nil {
-			return errors.Join(err, segment.removeIndexFile())
+		if err := segment.readAt(buffer, start); err != nil {
+			return segment, err
 		}
 		for _, s := range slots[:count] {
 			data := buffer[s.extent.offset-start:][:s.extent.length]
 			if computeChecksum(data) != s.extent.checksum {
-				return errors.Join(fmt.Errorf("%w: entry %d at offset %d of segment %s has a wrong checksum",
-					ErrCorrupt, s.index, s.extent.offset, segment.number), segment.removeIndexFile())
+				return segment, fmt.Errorf("%w: entry %d at offset %d of segment %s has a wrong checksum",
+					ErrCorrupt, s.index, s.extent.offset, segment.number)
 			}
 			entries[uint64(s.index)-low] = newEntry(uint64(s.index), uint64(s.term), s.entryType, data)
 		}
 		slots = slots[count:]
+	}
+	return nil, nil
+}
+
+// VerifyEntries returns the error of a read of the live entries after index. It blocks.
+func (g *Group) VerifyEntries(after ids.Index) error {
+	for last := g.LastEntry().Index; after < last; {
+		entries, err := g.Entries(uint64(after)+1, uint64(last)+1, maxReadBytes)
+		if err != nil {
+			return err
+		}
+		after += ids.Index(len(entries))
 	}
 	return nil
 }

@@ -12,16 +12,13 @@ import (
 // The group shows no change, so its owner may go on writing. It blocks, and holds all the
 // entries in memory: an append replaces a suffix, so they must be one record.
 func (l *Log) RewriteEntries(shard ids.ShardID) {
-	if l.HasDamagedSegment() { // The read of a damaged entry would fail the log.
-		return
-	}
 	group := l.Group(shard)
 	group.mu.Lock()
 	first, last, sequence := group.truncated.Index+1, group.lastIndex(), group.sequence
 	group.mu.Unlock()
 	read, err := group.Entries(uint64(first), uint64(last)+1, math.MaxUint64)
 	if err != nil {
-		return // The entries have been dropped, or the log has failed.
+		return // The entries have been dropped, one is damaged, or the log has failed.
 	}
 	l.options.Runtime.HitFailpoint("raftlog.before-rewrite")
 

@@ -46,14 +46,33 @@ func (l *Log) ScrubSegment(name string) (byteCount int64, isDamaged bool, err er
 	if err == nil || !slices.Contains(s.live, live) || live.isBeingReplaced {
 		return byteCount, false, nil
 	}
-	if live.isDamaged = errors.Is(err, ErrCorrupt) || health.IsCorruption(err) || health.IsMediaError(err); live.isDamaged {
-		s.isSpareRequested = true
-		s.queue.Post(func() {
-			s.maintainFiles()
-			l.Append(nil) // seals the segment, if it is the active one
-		})
+	if isDamage(err) {
+		s.markDamagedLocked(live)
 	}
 	return byteCount, live.isDamaged, err
+}
+
+// isDamage reports whether err, from the read of a segment, blames its file or the disk.
+func isDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, io.EOF) || health.IsCorruption(err) || health.IsMediaError(err)
+}
+
+// markDamaged reports whether the damage is news, and concerns a live segment.
+func (s *segmentSet) markDamaged(damaged *segment) (isNew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if isNew = !damaged.isDamaged && slices.Contains(s.live, damaged); isNew {
+		s.markDamagedLocked(damaged)
+	}
+	return isNew
+}
+
+func (s *segmentSet) markDamagedLocked(live *segment) {
+	live.isDamaged, s.isSpareRequested = true, true
+	s.queue.Post(func() {
+		s.maintainFiles()
+		s.log.Append(nil) // seals the segment, if it is the active one
+	})
 }
 
 func (s *segmentSet) verifySegment(live *segment, usedBytes int64) error {
@@ -73,7 +92,7 @@ func (s *segmentSet) verifySegment(live *segment, usedBytes int64) error {
 	return err
 }
 
-// HasDamagedSegment reports whether a segment that ScrubSegment has found damaged still exists.
+// HasDamagedSegment reports whether a segment that ScrubSegment or a read has found damaged still exists.
 func (l *Log) HasDamagedSegment() bool {
 	s := l.segments
 	s.mu.Lock()

@@ -31,7 +31,7 @@ type segment struct {
 	path   string
 	// Guarded by segmentSet.mu. A recycled file is larger than its used part.
 	usedBytes, fileBytes int64
-	// isDamaged is the result of ScrubSegment. isBeingReplaced is set while a shrink renames its file to path. segmentSet.mu guards both.
+	// isDamaged is set by ScrubSegment or a read. isBeingReplaced is set while a shrink renames its file to path. segmentSet.mu guards both.
 	isDamaged, isBeingReplaced bool
 	// isShrunk is set if a shrink wrote the file, and shrunkLiveBytes is the size of the entries that it kept.
 	isShrunk        bool
