@@ -17,7 +17,7 @@ func TestOneFaultBesideCatchUpPausesMergeBriefly(t *testing.T) {
 		s := newMergeScenario(base)
 		s.other.Kill()
 		for index := range 48 {
-			s.executeThrough(s.leader, NewPut(fmt.Sprint(key, index), strings.Repeat("x", 64<<10)))
+			s.executeThrough(s.leader, NewPut(fmt.Sprint(key[:3], "-", index, "#"), strings.Repeat("x", 64<<10)))
 		}
 		for _, m := range []*Machine{s.leader, s.follower} {
 			s.Network.Congest(m, s.other, Congestion{BytesPerSecond: 400 << 10})
