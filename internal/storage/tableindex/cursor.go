@@ -23,6 +23,7 @@ type blockReader struct {
 	buffer       []byte
 	bufferOffset uint64 // in the file
 	decompressed []byte
+	joined       []byte // the entries of a page with several extents
 }
 
 func readFull(file io.ReaderAt, buffer []byte, offset uint64) error {

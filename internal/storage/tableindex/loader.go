@@ -16,6 +16,8 @@ type Loader struct {
 	queue, backgroundQueue *env.Queue
 	pages                  pageCache
 	files                  fileCache
+	// largeIndexMu keeps concurrent requests from each holding a large index.
+	largeIndexMu sync.Mutex
 }
 
 // NewLoader returns a loader that exceeds maxBytes and maxFileCount by at most one table for each
@@ -78,7 +80,7 @@ func (t *table) load(directory string) *loadedTable {
 	if err != nil {
 		return nil
 	}
-	loaded, err := readMetadata(file)
+	loaded, err := readMetadata(file, &t.loader.largeIndexMu)
 	if err != nil {
 		_ = file.Close() // it was only read
 		t.isUnreadable.Store(true)
@@ -96,7 +98,7 @@ func (t *table) loadInBackground(directory string) {
 	if err != nil {
 		return
 	}
-	loaded, err := readMetadata(file)
+	loaded, err := readMetadata(file, nil)
 	_ = file.Close() // it was only read
 	t.loadMu.Lock()
 	defer t.loadMu.Unlock()

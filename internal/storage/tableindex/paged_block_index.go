@@ -2,7 +2,9 @@ package tableindex
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -11,6 +13,10 @@ import (
 const (
 	// indexPageBytes of an index block make a page. Earlier releases wrote blocks of 256 KiB.
 	indexPageBytes = 4 << 10
+	// The directory repeats each page's last separator. After one of over maxShortSeparatorBytes,
+	// a page therefore continues, across index blocks, until it is minPageGain times as large.
+	maxShortSeparatorBytes = indexPageBytes / minPageGain
+	minPageGain            = 16
 	// indexPageMinUseCount does not depend on the size of a page, since the cost of its miss grows with that too.
 	indexPageMinUseCount = 2
 )
@@ -21,10 +27,12 @@ type pagedBlockIndex struct {
 	directory blockIndex
 	pages     []page[blockIndex]
 	extents   []pageExtent
-	dataEnd   uint64 // the offset after the last data block
+	// extentEnds has, for each page, the index that follows its last extent.
+	extentEnds []uint32
+	dataEnd    uint64 // the offset after the last data block
 }
 
-// pageExtent locates the stored entries of a page: either part of an uncompressed block, or a whole compressed block.
+// pageExtent locates stored entries of a page: either part of an uncompressed block, or a whole compressed block.
 type pageExtent struct {
 	offset, byteCount uint32
 	checksum          uint32 // of the uncompressed entries
@@ -80,18 +88,35 @@ func (e *storedEntries) takeBlock() (separator []byte, handle block.Handle, err 
 	return separator, decoded.Handle, err
 }
 
-// takePage passes entries until they reach maxBytes. Their blocks must be adjacent, and end at endOffset.
-func (e *storedEntries) takePage(maxBytes int) (content *blockIndex, lastSeparator []byte, endOffset uint64, err error) {
-	builder := blockIndexBuilder{index: blockIndex{entries: make([]byte, 0, min(len(*e), maxBytes)/2)}}
+// takeBlocks passes entries to builder until they reach maxBytes. Their blocks must be adjacent, from startOffset to endOffset.
+func (e *storedEntries) takeBlocks(builder *blockIndexBuilder, maxBytes int, startOffset uint64) (endOffset uint64, err error) {
+	if builder.index.entries == nil {
+		builder.index.entries = make([]byte, 0, min(len(*e), maxBytes, 2*indexPageBytes)/2)
+	}
+	endOffset = startOffset
 	for restBytes := max(len(*e)-maxBytes, 0); len(*e) > restBytes; {
 		separator, handle, err := e.takeBlock()
-		if err != nil || builder.blockCount > 0 && handle.Offset != endOffset {
-			return nil, nil, 0, errUnsupported
+		if err != nil || handle.Offset != endOffset {
+			return 0, errUnsupported
 		}
 		builder.add(separator, handle)
 		endOffset = getEndOffset(handle)
 	}
-	return new(builder.finish()), builder.lastSeparator, endOffset, nil
+	return endOffset, nil
+}
+
+// buildPage returns the content of a page with all entries.
+func (e storedEntries) buildPage() (*blockIndex, error) {
+	var builder blockIndexBuilder
+	rest := e
+	_, first, err := rest.takeBlock()
+	if err == nil {
+		_, err = e.takeBlocks(&builder, len(e), first.Offset)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return new(builder.finish()), nil
 }
 
 // listIndexBlocks returns the blocks that the top level of a two-level index lists.
@@ -111,11 +136,15 @@ func (x *pagedBlockIndex) readPages(reader *blockReader, topHandle block.Handle,
 		if handles, err = listIndexBlocks(reader, topHandle); err != nil {
 			return err
 		}
+		if !slices.IsSortedFunc(handles, func(a, b block.Handle) int { return cmp.Compare(a.Offset, b.Offset) }) {
+			return errUnsupported
+		}
 	}
-	var directory blockIndexBuilder
+	var directory, builder blockIndexBuilder
 	var contents []*blockIndex
+	var pageBytes int
 	indexEnd := getEndOffset(handles[len(handles)-1])
-	for _, handle := range handles {
+	for blockNumber, handle := range handles {
 		entries, err := readStoredEntries(reader, handle, min(indexEnd-getEndOffset(handle), maxReadAheadBytes))
 		if err != nil {
 			return err
@@ -125,17 +154,21 @@ func (x *pagedBlockIndex) readPages(reader *blockReader, topHandle block.Handle,
 			if isCompressed {
 				maxBytes = len(entries)
 			}
-			content, lastSeparator, endOffset, err := rest.takePage(maxBytes)
-			if err != nil || uint64(content.groups[0].fileOffset) != x.dataEnd {
-				return errUnsupported
+			if x.dataEnd, err = rest.takeBlocks(&builder, maxBytes, x.dataEnd); err != nil {
+				return err
 			}
 			stored := entries[start : len(entries)-len(rest)]
 			extent := pageExtent{uint32(handle.Offset) + uint32(start), uint32(len(stored)), computeChecksum(stored), isCompressed}
 			if isCompressed {
 				extent.byteCount = uint32(handle.Length)
 			}
-			directory.add(lastSeparator, block.Handle{})
-			contents, x.extents, x.dataEnd = append(contents, content), append(x.extents, extent), endOffset
+			x.extents, pageBytes = append(x.extents, extent), pageBytes+len(stored)
+			separatorBytes, isLast := len(builder.lastSeparator), len(rest) == 0 && blockNumber == len(handles)-1
+			if isLast || separatorBytes <= maxShortSeparatorBytes || pageBytes >= minPageGain*separatorBytes {
+				directory.add(builder.lastSeparator, block.Handle{})
+				contents, x.extentEnds = append(contents, new(builder.finish())), append(x.extentEnds, uint32(len(x.extents)))
+				builder, pageBytes = blockIndexBuilder{}, 0
+			}
 		}
 	}
 	x.directory, x.pages = directory.finish(), make([]page[blockIndex], len(contents))
@@ -148,16 +181,50 @@ func (x *pagedBlockIndex) readPages(reader *blockReader, topHandle block.Handle,
 }
 
 func (x *pagedBlockIndex) getPinnedBytes() int {
-	return x.directory.getMemoryBytes() + len(x.pages)*int(unsafe.Sizeof(x.pages[0])) + cap(x.extents)*int(unsafe.Sizeof(x.extents[0]))
+	return x.directory.getMemoryBytes() + len(x.pages)*int(unsafe.Sizeof(x.pages[0])) +
+		cap(x.extents)*int(unsafe.Sizeof(x.extents[0])) + 4*cap(x.extentEnds)
 }
 
-// readEntries returns the page's entries, in the buffer of reader.
-func (e pageExtent) readEntries(reader *blockReader) (entries storedEntries, err error) {
+func (x *pagedBlockIndex) listExtents(pageIndex int) []pageExtent {
+	if pageIndex == 0 {
+		return x.extents[:x.extentEnds[0]]
+	}
+	return x.extents[x.extentEnds[pageIndex-1]:x.extentEnds[pageIndex]]
+}
+
+// locatePage returns the part of the file that holds the page.
+func (x *pagedBlockIndex) locatePage(pageIndex int) (offset, byteCount uint64) {
+	extents := x.listExtents(pageIndex)
+	first, last := extents[0], extents[len(extents)-1]
+	return uint64(first.offset), uint64(last.offset-first.offset) + uint64(last.byteCount) + block.TrailerLen
+}
+
+// readPage returns the page's entries, in a buffer of reader.
+func (x *pagedBlockIndex) readPage(reader *blockReader, pageIndex int) (storedEntries, error) {
+	if err := reader.fillBuffer(x.locatePage(pageIndex)); err != nil {
+		return nil, err
+	}
+	extents := x.listExtents(pageIndex)
+	if len(extents) == 1 {
+		return extents[0].decodeEntries(reader)
+	}
+	reader.joined = reader.joined[:0]
+	for _, extent := range extents {
+		entries, err := extent.decodeEntries(reader)
+		if err != nil {
+			return nil, err
+		}
+		reader.joined = append(reader.joined, entries...)
+	}
+	return reader.joined, nil
+}
+
+// decodeEntries requires that reader has buffered the extent. It returns its entries, in a buffer of reader.
+func (e pageExtent) decodeEntries(reader *blockReader) (entries storedEntries, err error) {
 	if e.isCompressed {
 		entries, err = readStoredEntries(reader, block.Handle{Offset: uint64(e.offset), Length: uint64(e.byteCount)}, 0)
 	} else {
-		err = reader.fillBuffer(uint64(e.offset), uint64(e.byteCount))
-		entries = reader.buffer
+		entries = reader.buffer[uint64(e.offset)-reader.bufferOffset:][:e.byteCount]
 	}
 	if err == nil && computeChecksum(entries) != e.checksum {
 		err = errChecksum
@@ -198,15 +265,11 @@ func (i *handleIterator) seekInNextPage(key []byte) error {
 		return nil
 	}
 	i.counts.missCount++
-	entries, err := i.index.extents[pageIndex].readEntries(i.reader)
+	entries, err := i.index.readPage(i.reader, pageIndex)
 	if err != nil {
 		return err
 	}
-	if _, err := page.admit(i.cache, func() (*blockIndex, error) {
-		rest := entries
-		content, _, _, err := rest.takePage(len(rest))
-		return content, err
-	}); err != nil {
+	if _, err := page.admit(i.cache, entries.buildPage); err != nil {
 		return err
 	}
 	for {

@@ -51,8 +51,7 @@ func (x *Index) startIndexPageRead(key []byte) *table {
 		}
 		blocks := &loaded.blocks
 		if _, index := blocks.directory.seek(key); index < len(blocks.pages) && blocks.pages[index].content.Load() == nil {
-			extent := blocks.extents[index]
-			(&tableReader{t, x.directory}).startRead(uint64(extent.offset), uint64(extent.byteCount)+block.TrailerLen)
+			(&tableReader{t, x.directory}).startRead(blocks.locatePage(index))
 		}
 		return t
 	}

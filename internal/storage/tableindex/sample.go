@@ -13,7 +13,7 @@ import (
 // block. The slices are valid only during the call. SampleRows takes over file.
 func SampleRows(file vfs.File, info pebble.SSTableInfo, positions []float64, visit func(key, value []byte)) error {
 	defer file.Close() // it was only read
-	t, err := readMetadata(file)
+	t, err := readMetadata(file, nil)
 	if err != nil || !t.hasRows() {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -54,8 +55,11 @@ type sharedFile struct{ vfs.File }
 
 func (sharedFile) Close() error { return nil }
 
-// readMetadata returns the table in file with all of its pages.
-func readMetadata(file vfs.File) (*loadedTable, error) {
+// largeIndexBytes of a table's top-level index, which is read whole, take separators of kilobytes.
+const largeIndexBytes = 1 << 20
+
+// readMetadata returns the table in file with all of its pages. While it reads a large index, it holds largeIndexMu, unless that is nil.
+func readMetadata(file vfs.File, largeIndexMu *sync.Mutex) (*loadedTable, error) {
 	readable, err := sstable.NewSimpleReadable(sharedFile{file})
 	if err != nil {
 		return nil, err
@@ -85,13 +89,20 @@ func readMetadata(file vfs.File) (*loadedTable, error) {
 	if !hasRows {
 		return t, nil
 	}
-	cursor := cursorPool.Get().(*tableCursor)
-	defer cursor.release()
-	cursor.file = file
-	if err := t.filter.readPages(&cursor.blockReader, metaindexHandle); err != nil {
+	blocks := &blockReader{} // The pool must not keep a large buffer.
+	if indexHandle.Length < largeIndexBytes {
+		cursor := cursorPool.Get().(*tableCursor)
+		defer cursor.release()
+		blocks = &cursor.blockReader
+	} else if largeIndexMu != nil {
+		largeIndexMu.Lock()
+		defer largeIndexMu.Unlock()
+	}
+	blocks.file = file
+	if err := t.filter.readPages(blocks, metaindexHandle); err != nil {
 		return nil, err
 	}
-	return t, t.blocks.readPages(&cursor.blockReader, indexHandle, attributes.Has(sstable.AttributeTwoLevelIndex))
+	return t, t.blocks.readPages(blocks, indexHandle, attributes.Has(sstable.AttributeTwoLevelIndex))
 }
 
 // readFooter must precede sstable.NewReader; see DecodeFooter.
