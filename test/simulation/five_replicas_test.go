@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 func withFiveReplicas(o *Options) { o.NodeCount, o.ReplicaCount = 7, 5 }
@@ -136,4 +137,33 @@ func TestReplicasOfPrefixFollowPolicyAndSplits(t *testing.T) {
 		s.leader.setReplicas(3, rightKey)
 		s.waitForVoterCounts(3, 3, 3)
 	}, withNodeCount(5))
+}
+
+// Placement would remove the first followers.
+func TestLoweringReplicasRemovesVotersThatCannotAppend(t *testing.T) {
+	runScenarios(t, nameVariants("behind", "exhausted"), func(s *scenario, variant string) {
+		impaired := s.ListFollowers(splitKey)[2:]
+		for _, m := range impaired {
+			if variant == "behind" {
+				s.Network.Drop(matchShards(s.parentID).and(hasEntries).to(m))
+			} else {
+				m.FillDisk(1 << 20)
+			}
+		}
+		s.RunFor(time.Second)
+		s.put(leftKey, "1")
+		s.RunFor(time.Second)
+		s.put(leftKey, "2")
+		removal := &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: uint64(s.follower.ID)}}
+		_, err := s.leader.ExecuteCommand(&peerpb.Command{ShardId: s.parentID, Action: removal})
+		s.ErrorContains(err, "no live majority")
+
+		s.SetAutomation(true)
+		s.leader.setReplicas(3, "")
+		s.WaitUntil("the shard has three voters", func() bool { return len(s.FindRoute(leftKey).Shard.Replicas) == 3 })
+		for _, m := range impaired {
+			s.Nil(s.FindRoute(leftKey).Shard.FindReplicaOnNode(m.ID))
+		}
+		s.put(leftKey, "3")
+	}, func(o *Options) { o.NodeCount, o.ReplicaCount = 5, 5 })
 }

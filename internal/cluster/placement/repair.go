@@ -154,6 +154,10 @@ func (p *planner) drain(s *shard) {
 // have would then be lost with one machine.
 func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
 	if len(s.voters) > p.getVoterTarget(s) {
+		// The shard may need a draining voter until the unhealthy ones are gone. One that only lags will catch up.
+		if impaired := s.findMostImpairedFollower(); from.Health == Live && impaired != nil && !impaired.isHealthy() {
+			from = impaired
+		}
 		p.start(s, MoveReplica, from, nil, reason)
 		return
 	}
@@ -197,12 +201,37 @@ func (p *planner) separateVoters(s *shard, machineCount, zoneCount int) {
 	// Five voters can use every domain, and still have their majority in one.
 	mayBeUneven := len(s.voters) > pb.DefaultReplicaCount && (worst%machineConflict > 1 || worst/machineConflict > 1)
 	if len(s.voters) > p.getVoterTarget(s) {
-		p.start(s, MoveReplica, from, nil, ReasonVoterCount)
+		// The leader refuses to remove a voter that its majority needs.
+		p.start(s, MoveReplica, cmp.Or(s.findMostImpairedFollower(), from), nil, ReasonVoterCount)
 	} else if worst > 0 && (hasUnusedDomain || mayBeUneven) {
 		if to, conflicts := p.findRepairTarget(s, from); to != nil && conflicts < worst && to.isStable() {
 			p.start(s, MoveReplica, from, to, ReasonDiversity)
 		}
 	}
+}
+
+// findMostImpairedFollower returns the voter that is least likely to append an entry, or nil if all are healthy and current.
+func (s *shard) findMostImpairedFollower() *node {
+	rankImpairment := func(n *node) (rank int) {
+		if !n.isHealthy() {
+			rank += 2
+		}
+		if s.hasLaggingReplica(n.Node) {
+			rank++
+		}
+		return rank
+	}
+	impaired := slices.DeleteFunc(slices.Clone(s.voters), func(n *node) bool { return n == s.leader || rankImpairment(n) == 0 })
+	if len(impaired) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(impaired, func(a, b *node) int {
+		order := cmp.Compare(rankImpairment(a), rankImpairment(b))
+		if !a.isHealthy() {
+			order = cmp.Or(order, cmp.Compare(b.Load.GetDiskFreeBytes(), a.Load.GetDiskFreeBytes()))
+		}
+		return cmp.Or(order, cmp.Compare(s.countConflicts(a, a), s.countConflicts(b, b)))
+	})
 }
 
 // getRepairTargets builds the index on first use, as most rounds repair nothing.

@@ -71,7 +71,7 @@ func RemoveLearners(shard *pb.Shard) (changes []*Change) {
 }
 
 // enterJoint promotes incoming and demotes outgoing; either may be nil. It
-// returns nil unless the new voters have a live majority.
+// returns nil unless the new voters can commit, because joint consensus cannot be canceled.
 func enterJoint(view View, incoming, outgoing *pb.Replica) *Change {
 	change := newChange(view.Shard)
 	change.Raft.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
@@ -84,14 +84,27 @@ func enterJoint(view View, incoming, outgoing *pb.Replica) *Change {
 		change.Next.FindReplica(outgoing.ReplicaID()).Role = pb.Replica_ROLE_OUTGOING
 		change.addStep(raftpb.ConfChangeRemoveNode, outgoing)
 	}
-	if !raftgroup.HasQuorum(leaveJoint(change.Next).Next, func(voter *pb.Replica) bool {
-		// A node that has just started takes every peer for live.
-		progress := view.GetProgress(voter)
-		return progress.HasResponded && progress.IsLive
-	}) {
+	if !canCommit(view, leaveJoint(change.Next).Next) {
 		return nil
 	}
 	return change
+}
+
+// canCommit reports whether a majority of next's voters appends the leader's recent entries, and has as much disk space as a
+// majority of the present voters. More space cannot be required, because a move is also how a shard leaves full disks.
+func canCommit(view View, next *pb.Shard) bool {
+	hasQuorum := func(shard *pb.Shard, worst DiskState) bool {
+		return raftgroup.HasQuorum(shard, func(voter *pb.Replica) bool {
+			// A node that has just started takes every peer for live.
+			progress := view.GetProgress(voter)
+			return progress.HasResponded && progress.IsLive && !progress.IsMissing && !progress.IsBehind && progress.Disk <= worst
+		})
+	}
+	worst := DiskHasSpace
+	for worst < DiskExhausted && !hasQuorum(view.Shard, worst) {
+		worst++
+	}
+	return hasQuorum(next, worst)
 }
 
 func leaveJoint(shard *pb.Shard) *Change {

@@ -170,3 +170,31 @@ func TestOnlyALearnerIsUrgent(t *testing.T) {
 		require.False(t, f.Decide(f.View, 0).Change.Next.FindReplicaOnNode(5).Urgent)
 	}
 }
+
+func TestVoterIsRemovedOnlyIfTheOthersCanCommit(t *testing.T) {
+	withDisk := func(disk DiskState) Progress { return Progress{IsLive: true, HasResponded: true, Disk: disk} }
+	healthy, full, exhausted := withDisk(DiskHasSpace), withDisk(DiskFull), withDisk(DiskExhausted)
+	behind, missing := healthy, healthy
+	behind.IsBehind, missing.IsMissing = true, true
+	for name, test := range map[string]struct {
+		// The first voter is removed.
+		voters    []Progress
+		isAllowed bool
+	}{
+		"two behind":          {[]Progress{healthy, healthy, healthy, behind, behind}, false},
+		"one that is behind":  {[]Progress{behind, healthy, healthy, healthy, behind}, true},
+		"two missing":         {[]Progress{healthy, healthy, healthy, missing, missing}, false},
+		"two full":            {[]Progress{healthy, healthy, healthy, full, full}, false},
+		"all full":            {[]Progress{full, full, full, full, full}, true},
+		"two exhausted":       {[]Progress{full, full, full, exhausted, exhausted}, false},
+		"all exhausted":       {[]Progress{exhausted, exhausted, exhausted, exhausted}, true},
+		"one of four is full": {[]Progress{healthy, healthy, healthy, full}, true},
+	} {
+		view := View{Shard: &pb.Shard{}, Self: 2, GetProgress: func(member *pb.Replica) Progress { return test.voters[member.NodeId-1] }}
+		for id := range uint64(len(test.voters)) {
+			view.Shard.Replicas = append(view.Shard.Replicas, &pb.Replica{ReplicaId: id + 1, NodeId: id + 1, Role: pb.Replica_ROLE_VOTER})
+		}
+		_, err := StartMove(view, &peerpb.Move{FromNodeId: 1})
+		require.Equal(t, test.isAllowed, err == nil, name)
+	}
+}

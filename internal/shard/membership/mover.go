@@ -41,12 +41,25 @@ type Progress struct {
 	HasResponded, IsMissing bool
 	// IsCurrent means that the member could take over in about the time of one commit.
 	IsCurrent bool
+	// IsBehind means that the member has not logged a recent commit index, or is recovering.
+	IsBehind bool
+	Disk     DiskState
 	// Lag counts the committed entries that the member has not applied.
 	Lag ids.Index
 	// SnapshotBytes is what the member has received of a running snapshot's SnapshotTotalBytes.
 	SnapshotBytes, SnapshotTotalBytes uint64
 	CPUUtilization                    float64
 }
+
+// DiskState orders a member's disk from the best to the worst.
+type DiskState int
+
+// A node with a full disk leads no shard, and one with an exhausted disk refuses entries that add rows.
+const (
+	DiskHasSpace DiskState = iota
+	DiskFull
+	DiskExhausted
+)
 
 // StartMove returns the successive changes that begin or cancel move. There is none if the shard is already as move asks.
 func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
@@ -81,7 +94,8 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 	if change := enterJoint(view, nil, from); change != nil {
 		return []*Change{change}, nil
 	}
-	return nil, fmt.Errorf("shard %d would have no live majority without its replica on node %d", shard.Id, move.FromNodeId)
+	return nil, fmt.Errorf("shard %d would have no live majority that is up to date and has disk space without its replica on node %d",
+		shard.Id, move.FromNodeId)
 }
 
 // CanYield reports whether shard has moves that a split may cancel. Repairs yield

@@ -41,16 +41,33 @@ func (m *mover) getView() membership.View {
 func (m *mover) getProgress(member *pb.Replica) membership.Progress {
 	l, id := m.leader, member.ReplicaID()
 	if id == l.replica.id {
-		return membership.Progress{IsLive: true, HasResponded: true, CPUUtilization: l.shared.Host.GetResourceSignals().CPUUtilization}
+		return membership.Progress{
+			IsLive: true, HasResponded: true, CPUUtilization: l.shared.Host.GetResourceSignals().CPUUtilization,
+			Disk: getDiskState(l.shared.HasFreeReserve(1), !l.shared.HasFreeReserve(AppendReserveShare)),
+		}
 	}
 	state := l.followers.get(id)
 	progress := membership.Progress{
 		IsLive: l.shared.Peers.IsLive(member.NodeID()), HasResponded: state.hasResponded, IsMissing: state.missingSince != 0,
 		IsCurrent: l.followers.isCurrent(id), Lag: l.group.commit - min(state.applied, l.group.commit),
 		CPUUtilization: state.usage.CPUUtilization,
+		Disk:           getDiskState(l.shared.Peers.HasDiskSpace(member.NodeID()), l.shared.Peers.IsDiskExhausted(member.NodeID())),
 	}
+	// Without any slack, no move would finish in a surge. A new leader has no earlier commit index.
+	recentCommit := cmp.Or(l.followers.recentTicks[currentLagTicks].commit, l.group.commit)
+	progress.IsBehind = state.isRecovering || !progress.IsCurrent && l.followers.getProgress(id).Match < recentCommit
 	progress.SnapshotBytes, progress.SnapshotTotalBytes = state.snapshot.getProgress()
 	return progress
+}
+
+func getDiskState(hasSpace, isExhausted bool) membership.DiskState {
+	switch {
+	case isExhausted:
+		return membership.DiskExhausted
+	case !hasSpace:
+		return membership.DiskFull
+	}
+	return membership.DiskHasSpace
 }
 
 func (m *mover) start(move *peerpb.Move, done func(error)) {
