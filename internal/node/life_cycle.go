@@ -131,6 +131,7 @@ func (s *replicaSet) StartChild(options replica.Options) {
 		options.FirstLeader = 0
 	}
 	s.startLocked(options)
+	s.node.inheritConfirmation(s.running[shard])
 }
 
 // startCreatedReplica ends the change of a shard whose new record is durable. previous is the record that it replaced, or nil.
@@ -140,8 +141,11 @@ func (s *replicaSet) startCreatedReplica(previous *statepb.Catalog, options repl
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.changing, options.State.Shard.ShardID())
-	s.startLocked(options)
+	shard := options.State.Shard.ShardID()
+	delete(s.changing, shard)
+	if s.startLocked(options); previous == nil {
+		s.node.inheritConfirmation(s.running[shard])
+	}
 }
 
 // Retire implements replica.LifeCycle. A frozen child stays pending until its own

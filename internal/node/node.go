@@ -343,20 +343,6 @@ func (n *Node) NotifyPeerDown(node ids.NodeID) {
 // NotifyRequestsLost reports that the connection for forwards to node broke.
 func (n *Node) NotifyRequestsLost(node ids.NodeID) { n.gateway.NotifyPeerDown(node) }
 
-// ConfirmDisk lets the recovering replicas vote without hearing from every
-// other voter, and ends the membership check. It returns the number of replicas that waited.
-func (n *Node) ConfirmDisk() (count int) {
-	n.membership.detectPause()
-	wasUnconfirmed := n.membership.confirm()
-	for _, r := range n.replicas.list() {
-		if wasUnconfirmed || r.View().RecoveryReason != "" {
-			r.ConfirmDisk()
-			count++
-		}
-	}
-	return count
-}
-
 // Routes returns the node's route cache, whose routes have no addresses.
 func (n *Node) Routes() *routing.Table { return n.routes }
 

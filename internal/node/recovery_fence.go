@@ -80,7 +80,7 @@ func (n *Node) GetRequiredVersion(peer ids.NodeID) ids.ClusterVersion {
 // isKnownToBeUnused reports whether address is that of a retired node, and this disk cannot have forgotten a replacement there.
 func (n *Node) isKnownToBeUnused(address string) bool {
 	identity := n.shared.Catalog.Identity()
-	return identity.FencedDiskEpoch == identity.DiskEpoch &&
+	return (identity.FencedDiskEpoch == identity.DiskEpoch || n.isDiskConfirmed()) &&
 		slices.ContainsFunc(n.fence.Load().GetRetiredNodeIds(), func(id uint64) bool { return n.directory.GetAddress(ids.NodeID(id)) == address })
 }
 

@@ -238,3 +238,21 @@ func TestCopyRateRisesWhileTheCopyRuns(t *testing.T) {
 		s.Equal(1, s.failpointCounts[s.leader]["checkpoint.before"], "the copy started over")
 	})
 }
+
+func TestConfirmationCoversChildrenOfMissedSplit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.other.Kill()
+		s.completeSplit()
+		s.put(leftKey, "1")
+		s.rebootAll()
+		survivors := []*Machine{s.follower, s.other}
+		for _, m := range survivors {
+			m.Start()
+		}
+		s.RunFor(5 * time.Second)
+		for _, m := range survivors {
+			m.confirmMembership()
+		}
+		s.Equal("1", string(s.executeThrough(s.follower, NewGet(leftKey)).Records[0].Value))
+	})
+}
