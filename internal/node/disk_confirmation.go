@@ -31,7 +31,7 @@ func (n *Node) ConfirmDisk() (count int) {
 // isDiskConfirmed reports whether an operator has confirmed the disk since it last may have become an old copy.
 func (n *Node) isDiskConfirmed() bool {
 	identity := n.shared.Catalog.Identity()
-	return identity.ConfirmedDiskEpoch == identity.DiskEpoch
+	return identity.ConfirmedDiskEpoch != 0 && identity.ConfirmedDiskEpoch == identity.DiskEpoch
 }
 
 // inheritConfirmation extends ConfirmDisk to created, the node's first replica of its shard. It may be nil.

@@ -200,7 +200,8 @@ func TestTransfersWorkAroundLostShardUntilItsDocumentedRecovery(t *testing.T) {
 	require.Contains(t, harness.RunOn(t, replacement, "restore", partial, "--partial").RequireSuccess(t), `missing: keys ["g", "p")`)
 	require.Equal(t, "1\n", harness.RunOn(t, replacement, "get", "z").RequireSuccess(t))
 
-	runLostShardProcedure(t, "A shard has lost its majority", "SPLITKV_ENDPOINTS="+strings.Join(cluster.Endpoints(), ","))
+	runLostShardProcedure(t, "A shard has lost its majority", "SPLITKV_ENDPOINTS="+strings.Join(cluster.Endpoints(), ","),
+		fmt.Sprintf("LOST_NODE_IDS=%d,%d", lostNodes[0].NodeId, lostNodes[1].NodeId))
 	run("restore", partial, "--prefix", "h", "--replace").RequireFailure(t, exitConflict, refusal)
 	actual := map[string]string{}
 	for _, record := range scanAll(t, store) {

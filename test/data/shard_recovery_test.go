@@ -2,6 +2,7 @@ package data_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,44 @@ func TestResumedPrefixRestoreStartsOverAfterRecoveryLosesAFence(t *testing.T) {
 	harness.RunOn(t, cluster, resume...).RequireFailure(t, exitConflict, `unfenced keys [["seat/", "seat/m")]`)
 	harness.RunOn(t, cluster, append(resume, "--force")...).RequireSuccess(t)
 	require.Equal(t, expected, readValues(t, store))
+}
+
+// A survivor that has missed the end of a restore has the state of its first steps.
+func TestResumeAfterRecoveryReturnsAFenceKeepsLaterWritesOfOtherShards(t *testing.T) {
+	t.Parallel()
+	for _, lastAction := range []pb.RestoreStep_Action{pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_MARK_LOADED} {
+		t.Run(lastAction.String(), func(t *testing.T) {
+			t.Parallel()
+			cluster, loseShard := prepareShardLoss(t, "seat/z")
+			store := connect(t, cluster.Endpoints()...)
+			loadKeys(t, store, "free", "seat/a", "seat/z")
+			directory := createBackup(t, cluster)
+			var steps []*pb.RestoreStep
+			require.NoError(t, replaceSeats(t, hookedStore{store, func(step *pb.RestoreStep) {
+				if string(step.Fence.Start) >= "seat/m" {
+					steps = append(steps, step.CloneVT())
+				}
+			}}, directory, false))
+			loadKeys(t, store, "sold", "seat/a")
+			loseShard()
+			for _, step := range steps[:1+slices.IndexFunc(steps, func(step *pb.RestoreStep) bool { return step.Action == lastAction })] {
+				responses := make(chan *pb.Response, 1)
+				step.WriteId = nil
+				store.Submit(&pb.Request{RestoreStep: step}, harness.Timeout, func(response *pb.Response) { responses <- response.CloneVT() })
+				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, (<-responses).Outcome)
+			}
+
+			result := harness.RunOn(t, cluster, "restore", directory, "--prefix", "seat/", "--replace", "--resume", "--force")
+			expected := map[string]string{"seat/a": "sold", "seat/z": "free"}
+			if lastAction == pb.RestoreStep_ACTION_FENCE {
+				result.RequireFailure(t, exitConflict, "may have finished")
+				delete(expected, "seat/z")
+			} else {
+				result.RequireSuccess(t)
+			}
+			require.Equal(t, expected, readValues(t, store))
+		})
+	}
 }
 
 func TestRecoveredShardRefusesOnlyRangeDeletesThatMayBeRepeats(t *testing.T) {

@@ -44,15 +44,20 @@ func (c *recoveryCheck) readStartEpoch(ctx context.Context) error {
 	return err
 }
 
-// checkRoutes returns ErrShardRecovered if a loaded range has an epoch above startEpoch.
-func (c *recoveryCheck) checkRoutes(ctx context.Context) error {
+// listRecoveredRanges returns the loaded ranges that have an epoch above epoch.
+func (c *recoveryCheck) listRecoveredRanges(ctx context.Context, epoch uint64) (recovered keys.RangeSet, _ error) {
 	routes, err := c.listKnownRoutes(ctx)
-	var recovered keys.RangeSet
 	for _, route := range routes {
-		if getRecoveryEpoch(route) > c.startEpoch && c.isLoaded(route.Shard.Range()) {
+		if getRecoveryEpoch(route) > epoch && c.isLoaded(route.Shard.Range()) {
 			recovered = recovered.Add(route.Shard.Range())
 		}
 	}
+	return recovered, err
+}
+
+// checkRoutes returns ErrShardRecovered if a loaded range has an epoch above startEpoch.
+func (c *recoveryCheck) checkRoutes(ctx context.Context) error {
+	recovered, err := c.listRecoveredRanges(ctx, c.startEpoch)
 	if len(recovered) == 0 {
 		return err
 	}

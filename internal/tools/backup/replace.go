@@ -22,11 +22,6 @@ import (
 	"github.com/finchline/splitkv/internal/tools/pointintime"
 )
 
-// A replacement's only durable state is its fences. A run fences all ranges before it clears any, and marks all
-// as loaded before it releases any. So if one fence is gone and all others are marked, only releases remain, and clients may
-// have written the released keys. In every other state, or after a recovery of its keys, a resumed run starts over.
-// Only `shard recover` can leave a cleared, unmarked fence beside a missing one.
-
 const parallelReplaceCount = 4
 
 // ErrNeedsForce means that a replacement was refused, and has changed nothing.
@@ -152,39 +147,28 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 	if err != nil {
 		return err
 	}
-	var fenced keys.RangeSet
-	var cleared *pb.RestoreFence
-	for _, fence := range status.Fences {
-		if fenced = append(fenced, fence.Range()); fence.IsCleared {
-			cleared = fence
-		}
-	}
-	var gaps []keys.Range
-	for _, replaced := range r.Ranges {
-		gaps = append(gaps, fenced.ListGaps(replaced)...)
-	}
-	hasGap := len(gaps) > 0
-	isReleasing := hasGap && !slices.ContainsFunc(status.Fences, func(fence *pb.RestoreFence) bool { return !fence.IsLoaded })
-	if cleared != nil && isReleasing { // A recovery may have lost the missing fences, with their records.
-		sinceClear := r.recovery
-		sinceClear.startEpoch = cleared.RecoveryEpoch
-		if err := sinceClear.checkRoutes(ctx); errors.Is(err, ErrShardRecovered) {
-			isReleasing = false
-		} else if err != nil {
-			return err
-		}
-	}
+	earlier, err := r.summarizeFences(ctx, status.Fences)
+	cleared := earlier.cleared
 	switch {
-	case len(fenced) == 0 && r.Resume:
+	case err != nil:
+		return err
+	case len(earlier.fenced) == 0 && r.Resume:
 		return fmt.Errorf("%w: another command has finished the restore", ErrResumeMismatch)
-	case cleared != nil && cleared.Source != r.fence.Source && (isReleasing || !r.Force):
+	case cleared != nil && cleared.Source != r.fence.Source && (earlier.stage == stageReleasing || !r.Force):
 		return fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
-	case cleared != nil && isReleasing:
+	case earlier.stage == stageReleasing:
 		return nil
-	case cleared != nil && hasGap && !r.Force:
+	case earlier.stage == stageReturned:
+		r.Notify(fmt.Sprintf("The restore had finished, and a shard's recovery has undone it in %v. Only those keys are restored again.", earlier.fenced))
+		r.Ranges = earlier.fenced
+	case earlier.stage == stageMayHaveFinished: // --force does not apply, because the first run may have needed it for another reason.
+		_, err = r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
+		return cmp.Or(err, fmt.Errorf("%w: the restore may have finished before a shard's recovery. The recovered keys %v serve again, and are not restored; "+
+			"no record was changed. Without --resume, restore those alone if it had finished, and otherwise all prefixes", ErrResumeMismatch, earlier.fenced))
+	case earlier.stage == stageLost && !r.Force:
 		return fmt.Errorf("a shard's recovery may have lost part of this restore, so it must start over, "+
-			"which discards what clients have written to the unfenced keys %v: %w", gaps, ErrNeedsForce)
-	case cleared == nil || hasGap:
+			"which discards what clients have written to the unfenced keys %v: %w", earlier.gaps, ErrNeedsForce)
+	case cleared == nil || earlier.stage == stageLost:
 		err = r.fenceRanges(ctx, status)
 	}
 	if err == nil {
@@ -197,7 +181,8 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		return err
 	}
 	// A refusal before the first clear has changed no record.
-	isRefused := errors.Is(err, ErrNeedsForce) || errors.Is(err, ErrInUse) || isRejected(err, client.ReasonDiskFull, client.ReasonInvalid)
+	isRefused := errors.Is(err, ErrNeedsForce) || errors.Is(err, ErrInUse) || isRejected(err, client.ReasonDiskFull, client.ReasonInvalid) ||
+		getLockedPartition(err) != ""
 	if isRefused && cleared == nil && !slices.ContainsFunc(status.Fences, (*pb.RestoreFence).GetIsCleared) {
 		_, releaseErr := r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
 		return cmp.Or(releaseErr, err)
@@ -260,7 +245,7 @@ func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReplaceCount)
 	var expiredCount atomic.Int64
-	err := r.spool.visitBatches(func(records []*pb.Record, byteCount int) error {
+	loadBatch := func(records []*pb.Record, byteCount int) {
 		group.Go(func() error {
 			for rest, end := records, keys.Successor(records[len(records)-1].Key); len(rest) > 0; {
 				response, err := sendRestoreStep(ctx, r.store, &pb.RestoreStep{Action: pb.RestoreStep_ACTION_LOAD, Fence: r.fence, Records: rest},
@@ -275,6 +260,14 @@ func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error
 			progress.add(len(records)-skippedCount, byteCount)
 			return nil
 		})
+	}
+	err := r.spool.visitBatches(func(batch []*pb.Record, byteCount int) error {
+		// r.Ranges may have become narrower since ReadBackup.
+		for _, span := range r.Ranges.Intersect(keys.Range{Start: batch[0].Key, End: keys.Successor(batch[len(batch)-1].Key)}) {
+			if records := selectRecords(batch, span); len(records) > 0 {
+				loadBatch(records, byteCount*len(records)/len(batch))
+			}
+		}
 		return ctx.Err()
 	})
 	if err = cmp.Or(group.Wait(), err); err == nil && expiredCount.Load() > 0 {
