@@ -13,3 +13,18 @@ A lock's timeout now has `lock_timeout`, so neither clients nor credits slow the
 **Tests.** `TestSlowTransactionsStarveNoPlainRequest`, `TestLockOfUnavailableHomeDelaysOnlyItsKeys` and `TestLockTimeoutsDoNotLowerInFlightLimit`.
 
 **Cost.** Prepares in a partition can wait up to 2 s behind a blocked read, in place of 250 ms. After a long outage of a home, a retry comes up to 1 s late.
+
+## What failed: a long queue for one key
+
+Without the 250 ms limit, a queue for one exclusive lock is served strictly in order, and an overload of it collapsed. These are single runs of `bench onsale --mix checkout-one-counter`, changed so that the counter takes an exclusive lock, on four cores of a shared machine. The figures are transactions a second.
+
+| Version | 4,000/s offered, timeout of 2 s | 1,000/s | 1,000 callers |
+|---|---|---|---|
+| v0.5.0 | 119 | 81 | 146 |
+| Claims last as long as their calls | 32 | | 151 |
+| A lock's age counts from its prepare, not from its attempt's start | 33 | 69 | 169 |
+| A prepare that gets an exclusive lock passes its claim to the next, so that the rest of the queue is not executed | 49 | 102 | 346 |
+| **An attempt that has got its last lock commits, even just past its expiry** | 70 | 176 | |
+| A prepare that times out passes its claim on too; not kept | 51 | 115 | |
+
+The first guess, that the age aborted each new holder, explained little. The head of a standing queue has always just expired at its coordinator, which aborted it as soon as it had the lock. At 30 times the key's capacity, the result is still below v0.5.0's. `TestStandingQueueForOneKeyKeepsCommitting` and `TestOnlyExclusiveLockPassesClaimsOn` cover the two changes.

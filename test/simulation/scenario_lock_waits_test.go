@@ -71,3 +71,21 @@ func TestLockOfUnavailableHomeDelaysOnlyItsKeys(t *testing.T) {
 		s.requireOwner(rightSeat, "")
 	})
 }
+
+// The queue is served in order, so its head has always waited for its whole timeout.
+func TestStandingQueueForOneKeyKeepsCommitting(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
+		s.delayAllLinks(2 * time.Millisecond)
+		var operations []*TxnOperation
+		for index := range 300 {
+			request := addOperations(NewPut(FormatTxnKey(homePartition, fmt.Sprint("order", index)), "order"), NewPut(rightSeat, fmt.Sprint("buyer", index)))
+			request.RemainingMs = 400
+			operations = append(operations, s.sendTxn(s.leader, request))
+			s.RunFor(4 * time.Millisecond)
+		}
+		s.RunFor(time.Second)
+		appliedCount := len(slices.DeleteFunc(operations[150:], func(o *TxnOperation) bool { return !o.IsApplied() }))
+		s.Greater(appliedCount, 20)
+	})
+}

@@ -125,13 +125,15 @@ func (a *attempt) recordFailure(index int, response *pb.Response) {
 
 func (a *attempt) advanceStage() {
 	isPending := slices.Contains(a.prepared[homeIndex+1:], nil)
+	// The head of a standing queue for a lock has always just expired, so none of them would commit. A prepare's own expiry leaves time for that.
+	hasWaitedForLocks := a.stage == stageWaiting && !isPending && !slices.ContainsFunc(a.prepared, isLocked)
 	switch {
 	case isPending && a.stage == stageTrying:
 	case a.failed != nil && !a.hasDroppedRecords:
 		a.abortParts()
 		// The home logs the failure, so that it is final. If another attempt has committed, and so caused it, the home replays that.
 		a.sendCommit(a.describeFailure(a.failed, a.failedOperationIndex), a.setAnswer)
-	case a.refusal != nil || a.isExpired():
+	case a.refusal != nil || a.isExpired() && !hasWaitedForLocks:
 		a.abortParts()
 		a.setAnswer(newRejection(cmp.Or(a.refusal, admission.ExpiredFailure)))
 	case isPending:

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 const (
-	// An attempt that blocks a request at maxLockAge is aborted, unless it has committed.
+	// An attempt whose lock blocks a request at maxLockAge is aborted, unless it has committed.
 	// That takes two commits, so an abandoned lock delays others by less than 2 s.
 	maxLockAge = time.Second
 	// A lock of maxClaimedLockAge has outlasted its resolution, unless that has only just begun.
@@ -43,7 +44,7 @@ type blocker struct {
 func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) *blocker {
 	b, now := w.blockers[getHolderKey(holder)], w.sender.Runtime.Elapsed()
 	if b == nil {
-		age := max(w.sender.GetClusterTime().Sub(holder.Attempt.StartTime()), 0)
+		age := w.measureLockAge(holder)
 		b = &blocker{holder: holder, resolveTime: now + maxLockAge - age, oldTime: now + maxClaimedLockAge - age, isOld: age >= maxClaimedLockAge}
 		w.blockers[getHolderKey(holder)] = b
 		w.subscribeToRelease(b)
@@ -60,6 +61,15 @@ func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) *b
 	}
 	w.resolveIfDue(b)
 	return b
+}
+
+// measureLockAge does not count the attempt's wait for the lock, or each of a long queue would be aborted as soon as it has the key.
+func (w *LockWaiter) measureLockAge(holder *pb.LockHolder) time.Duration {
+	intent := w.sender.FindTable(holder.Participant.Key).GetTable().FindIntent(holder.Participant.Key, holder.Attempt.ID())
+	if intent == nil {
+		return 0
+	}
+	return max(w.sender.GetClusterTime().Sub(max(holder.Attempt.StartTime(), ids.Timestamp(intent.LogTimeMicros))), 0)
 }
 
 // addSuspension keeps the list within twice the calls that wait at once, however long the lock stays.

@@ -111,6 +111,31 @@ func (t *claimTable) removeClaimant(c *waitingCall) []*suspension {
 	return removed.followers
 }
 
+// findSuccessor returns the earliest of followers that will wait for an exclusive lock that claimant has just taken, or nil.
+// It claims its keys before it meets that lock. Otherwise a whole queue for one key would be executed for each transaction.
+// Increments that may be reserved have no successor, because their leader must see that several wait.
+func findSuccessor(claimant *waitingCall, response *pb.Response, followers []*suspension) (successor *waitingCall) {
+	if len(followers) == 0 || !isPrepare(claimant.Request) || !isApplied(response) {
+		return nil
+	}
+	isExclusive, txn := map[string]bool{}, claimant.Request.Txn
+	for index, m := range txn.Mutations {
+		if m.Kind != pb.Mutation_KIND_GET && (m.Min == nil && m.Max == nil || m.TtlMs != 0 || index < int(txn.Phase.ExactMutationCount)) {
+			isExclusive[string(m.Key)] = true
+		}
+	}
+	for _, follower := range followers {
+		if c := follower.call; c != nil && !c.Request.Txn.Phase.NoWait && (successor == nil || compareCalls(c, successor) < 0) {
+			visitKeys(c.Request.Txn, func(key []byte) {
+				if isExclusive[string(key)] {
+					successor = c
+				}
+			})
+		}
+	}
+	return successor
+}
+
 // visitKeys accepts a nil txn.
 func visitKeys(txn *pb.TxnRequest, visit func(key []byte)) {
 	for _, condition := range txn.GetConditions() {

@@ -181,7 +181,11 @@ func (w *LockWaiter) finishCall(c *waitingCall, response *pb.Response) {
 		delete(w.prepares, getPrepareKey(c.Request.Txn))
 		w.prepareCount.Store(int64(len(w.prepares)))
 	}
-	w.resumeCalls(w.claims.removeClaimant(c))
+	followers := w.claims.removeClaimant(c)
+	if successor := findSuccessor(c, response, followers); successor != nil {
+		w.claims.addClaims(successor)
+	}
+	w.resumeCalls(followers)
 	c.Respond(response)
 }
 

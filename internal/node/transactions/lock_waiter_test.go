@@ -31,3 +31,20 @@ func TestEndedCallsLeaveLockThatStays(t *testing.T) {
 	require.Equal(t, callCount, timeoutCount)
 	require.Zero(t, n.service.LockWaiter.account.GetUsedBytes())
 }
+
+func TestOnlyExclusiveLockPassesClaimsOn(t *testing.T) {
+	newPrepare := func(priority int64, mutation *pb.Mutation) *waitingCall {
+		txn := &pb.TxnRequest{Mutations: []*pb.Mutation{mutation}, Phase: &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE}}
+		return &waitingCall{Call: Call{Request: &pb.Request{Txn: txn}}, priority: priority}
+	}
+	key, applied := []byte("hot"), &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
+	for mutation, isExclusive := range map[*pb.Mutation]bool{
+		{Kind: pb.Mutation_KIND_PUT, Key: key}: true, {Kind: pb.Mutation_KIND_INCREMENT, Key: key}: true,
+		{Kind: pb.Mutation_KIND_GET, Key: key}: false, {Kind: pb.Mutation_KIND_INCREMENT, Key: key, Max: new(int64(1))}: false,
+	} {
+		earliest, unrelated := newPrepare(2, mutation), newPrepare(1, &pb.Mutation{Kind: pb.Mutation_KIND_PUT, Key: []byte("cold")})
+		followers := []*suspension{newPrepare(3, mutation).suspend(1), unrelated.suspend(1), earliest.suspend(1)}
+		require.Equal(t, isExclusive, findSuccessor(newPrepare(0, mutation), applied, followers) == earliest, "%v", mutation)
+		require.Nil(t, findSuccessor(newPrepare(0, mutation), &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT}, followers))
+	}
+}

@@ -23,11 +23,12 @@ func TestLocksOfAllShardsShareOnePool(t *testing.T) {
 		prepared := s.prepareTxn(setTTL)
 		require.Equal(t, index >= poolMiB, prepared.Failure == txnTableFull, "shard %d", index)
 		require.Nil(t, s.prepareTxn(newIncrement("small", 1)).Failure)
-		if index == 0 {
+		switch index {
+		case 0:
 			releaseFirst = func() {
 				s.executeRequest(&pb.Request{Resolution: pb.NewRelease(setTTL.Phase.Attempt, prepared.Participant, pb.TxnCommit{})})
 			}
-		} else if index == 2*poolMiB-1 {
+		case 2*poolMiB - 1:
 			releaseFirst()
 			require.Nil(t, s.prepareTxn(setTTL).Failure)
 		}
