@@ -63,6 +63,7 @@ func (r *Replacement) summarizeFences(ctx context.Context, fences []*pb.RestoreF
 	case summary.cleared == nil && areUnloadedRecovered:
 		summary.stage = stageMayHaveFinished
 	case summary.cleared == nil:
+		summary.stage = stageUnfinished
 	case isGapRecovered || !areUnloadedRecovered:
 		summary.stage = stageLost
 	case len(unloaded) == 0:
