@@ -266,7 +266,7 @@ func (c *Cluster) readAllRecords() map[string]*pb.Record {
 	records, client := map[string]*pb.Record{}, c.NewClient()
 	for start, isFirst := []byte(nil), true; isFirst || len(start) > 0; isFirst = false {
 		calledAt := c.Now()
-		page := client.Execute(&pb.Request{Scan: &pb.ScanRequest{Start: start}})
+		page := client.Execute(&pb.Request{Scan: &pb.ScanRequest{Start: start, Limit: pb.MaxScanLimit}})
 		if page.Outcome != pb.Outcome_OUTCOME_APPLIED {
 			c.Failf("a scan from %q failed in the healed cluster: {%v}", start, page)
 		}
