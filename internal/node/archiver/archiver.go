@@ -122,10 +122,11 @@ type session struct {
 	headerCheck, base, retention schedule
 	// cancelRevokedBase is nil unless a base holds a snapshot.
 	cancelRevokedBase func()
-	// finishFailedBase, if set, completes or deletes the last base. No other starts before it has succeeded.
-	finishFailedBase func(context.Context) error
-	uploadCount      int
-	waitingUploads   []func()
+	// finishFailedBase, if set, completes or deletes the last base. No other starts meanwhile.
+	finishFailedBase   func(context.Context) error
+	finishFailureCount int
+	uploadCount        int
+	waitingUploads     []func()
 	// slowUntil is shortly after the last tick at which a step had run for longer than uploadInterval.
 	slowUntil time.Duration
 	// openTime is the end of the store's last outage.

@@ -22,6 +22,8 @@ const (
 	baseStallTimeout = 2 * time.Minute
 	// The delay after a shard's failed base doubles up to maxBaseRetryDelay, because each attempt may fill the store.
 	maxBaseRetryDelay = time.Minute
+	// After maxFinishFailureCount attempts, a failed base is left to the retention, so that a store that refuses deletes still gets bases.
+	maxFinishFailureCount = 150
 )
 
 var (
@@ -62,8 +64,8 @@ func (a *Archiver) startBaseLocked(s *session) {
 		return
 	} else if s.finishFailedBase != nil {
 		a.runTaskLocked(s, &s.base, s.finishFailedBase, func(err error) {
-			if err == nil {
-				s.finishFailedBase = nil
+			if s.finishFailureCount++; err == nil || s.finishFailureCount == maxFinishFailureCount {
+				s.finishFailedBase, s.finishFailureCount = nil, 0
 			} else {
 				s.base.nextTime = a.Runtime.Elapsed() + uploadInterval
 			}

@@ -159,6 +159,19 @@ func TestRetriesOutlastThrottlingButNotWrongEndpoint(t *testing.T) {
 	})
 }
 
+func TestFailedStreamEndsAtItsRetryTimeout(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, openBucket func(transportFunc) *bucket) {
+		start := time.Now()
+		require.ErrorContains(t, openBucket(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Query().Has("uploads") {
+				return newResponse(http.StatusOK, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"), nil
+			}
+			return newErrorResponse(http.StatusServiceUnavailable, "SlowDown"), nil
+		}).Put(t.Context(), "piece", strings.NewReader("content"), -1), "SlowDown")
+		require.Less(t, time.Since(start), longRetryTimeout+2*maxRetryDelay)
+	})
+}
+
 func TestPrefixWithEmptyElementListsOnlyItsOwnObjects(t *testing.T) {
 	runWithBucket(t, func(t *testing.T, openBucket func(transportFunc) *bucket) {
 		for cleansKeys, expected := range map[bool][]string{true: {"archive.json"}, false: nil} {

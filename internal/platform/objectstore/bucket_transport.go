@@ -68,21 +68,22 @@ func (b *bucket) startCall(ctx context.Context) (_ context.Context, finish func(
 }
 
 // waitForRetry delays a request that follows a failure, because the library's backoff overflows after 35 attempts.
-func (c *call) waitForRetry(ctx context.Context) error {
+// It reports whether the request may be sent.
+func (c *call) waitForRetry(ctx context.Context) bool {
 	c.mutex.Lock()
 	lastError, elapsed, timeout := c.lastError, time.Since(c.failingSince), c.retryTimeout
 	c.mutex.Unlock()
 	if lastError == nil {
-		return nil
+		return true
 	} else if elapsed >= timeout {
 		c.cancel(lastError)
-		return lastError
+		return false
 	}
 	select {
 	case <-time.After(min(elapsed/8, maxRetryDelay)):
-		return nil
+		return true
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return false
 	}
 }
 
@@ -105,11 +106,12 @@ func (t callTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	if !isCall {
 		return t.base.RoundTrip(request)
 	}
-	if err := current.waitForRetry(request.Context()); err != nil {
+	if !current.waitForRetry(request.Context()) {
 		if request.Body != nil {
 			request.Body.Close()
 		}
-		return nil, err
+		// The library would repeat an error. Its abort of an upload ignores the cancellation.
+		return &http.Response{StatusCode: http.StatusFailedDependency, Header: http.Header{}, Body: http.NoBody, Request: request}, nil
 	}
 	response, err := t.sendRequest(request, current.ReportProgress)
 	var body []byte

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -15,8 +17,14 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// nodePieceCount pieces are written by one node at once. Each takes a core.
-const nodePieceCount = 2
+const (
+	// nodePieceCount pieces are written by one node at once. Each takes a core.
+	nodePieceCount = 2
+	// The command copies the shards of a node that writes no block for nodeStallTimeout, as on a hung mount. It outlasts a bucket's retries.
+	nodeStallTimeout = 10 * time.Minute
+)
+
+var errNodeStalled = status.Errorf(codes.FailedPrecondition, "it wrote no block for %v", nodeStallTimeout)
 
 // nodeWriter is what a backup knows of one node's access to its location.
 type nodeWriter struct {
@@ -24,6 +32,12 @@ type nodeWriter struct {
 
 	mutex               sync.Mutex
 	isProbed, hasAccess bool
+}
+
+func (n *nodeWriter) canWrite() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.hasAccess
 }
 
 // findNodeWriter returns nil if the command must write the pieces of node.
@@ -69,17 +83,23 @@ func (w *pieceWriter) writePiece(ctx context.Context, node ids.NodeID, request *
 	}
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return Piece{}, err
+	} else if writer != nil && !writer.canWrite() { // Another piece has failed meanwhile.
+		slots.Release(1)
+		return w.writePiece(ctx, node, request)
 	}
 	piece := Piece{File: newPieceName(), Start: request.Start}
 	err = write(ctx, node, request, &piece)
+	isRefused := writer != nil && status.Code(err) == codes.FailedPrecondition
+	if isRefused {
+		writer.mutex.Lock()
+		writer.hasAccess = false
+		writer.mutex.Unlock()
+	}
 	slots.Release(1)
 	if err != nil {
 		w.progress.add(-piece.RecordCount, -piece.ByteCount)
 	}
-	if writer != nil && status.Code(err) == codes.FailedPrecondition {
-		writer.mutex.Lock()
-		writer.hasAccess = false
-		writer.mutex.Unlock()
+	if isRefused {
 		streamed, streamErr := w.writePiece(ctx, node, request)
 		if status.Code(streamErr) != codes.FailedPrecondition { // Otherwise the shard was at fault, not the location.
 			w.notifyOfStreaming(node, err)
@@ -93,7 +113,12 @@ func (w *pieceWriter) writePiece(ctx context.Context, node ids.NodeID, request *
 
 func (w *pieceWriter) writePieceOnNode(ctx context.Context, node ids.NodeID, shard *pb.ReadShardRequest, piece *Piece) error {
 	request := &pb.WritePieceRequest{Shard: shard, Target: w.backup.target.describe(), File: piece.File}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(nodeStallTimeout, func() { cancel(errNodeStalled) })
+	defer stallTimer.Stop()
 	err := w.nodes.WritePiece(ctx, node, request, func(response *pb.WritePieceResponse) error {
+		stallTimer.Reset(nodeStallTimeout)
 		w.progress.add(int(response.RecordCount)-piece.RecordCount, int(response.ByteCount)-piece.ByteCount)
 		piece.RecordCount, piece.ByteCount = int(response.RecordCount), int(response.ByteCount)
 		if piece.ShardID = cmp.Or(piece.ShardID, ids.ShardID(response.ShardId)); len(response.ManifestEntry) > 0 {
@@ -101,7 +126,9 @@ func (w *pieceWriter) writePieceOnNode(ctx context.Context, node ids.NodeID, sha
 		}
 		return nil
 	})
-	if err == nil && piece.SHA256 == "" {
+	if err != nil && errors.Is(context.Cause(ctx), errNodeStalled) {
+		return errNodeStalled
+	} else if err == nil && piece.SHA256 == "" {
 		return fmt.Errorf("node %d ended the stream without describing a piece", node)
 	}
 	return err

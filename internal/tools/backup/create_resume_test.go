@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 )
@@ -129,4 +131,27 @@ func TestBackupDiscardsCaptureOfHalfRestoredKeys(t *testing.T) {
 	cluster.beforeRead = func() error { return nil }
 	_, err = Create(t.Context(), cluster, directory, CreateOptions{Resume: true}, new(Progress))
 	require.NoError(t, err)
+}
+
+// hungNodes pass the probe, and then write nothing.
+type hungNodes struct{}
+
+func (hungNodes) ProbeTarget(_ context.Context, _ ids.NodeID, request *pb.ProbeTargetRequest) error {
+	return os.WriteFile(filepath.Join(request.Target.Location, request.File), nil, fileMode)
+}
+
+func (hungNodes) WritePiece(ctx context.Context, _ ids.NodeID, _ *pb.WritePieceRequest, _ func(*pb.WritePieceResponse) error) error {
+	<-ctx.Done()
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+func TestCommandCopiesShardsOfNodeWhoseMountHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), nodeStallTimeout+time.Minute)
+		defer cancel()
+		manifest, err := Create(ctx, newFakeCluster("a", "b", "c", "d"), t.TempDir(), CreateOptions{Nodes: hungNodes{}}, new(Progress))
+		require.NoError(t, err)
+		require.Len(t, manifest.Pieces, 5)
+		time.Sleep(2 * cleanupTimeout)
+	})
 }
