@@ -95,12 +95,12 @@ func (d *dispatcher) updateWriteID(call *call, inDoubt bool, now time.Duration) 
 // assignSequence uses a client ID for each shard. With one watermark for all, a write that waits
 // for one shard would make the others keep every later result. A write keeps its ID if its route changes.
 func (d *dispatcher) assignSequence(call *call) {
-	shard, id := call.GetShardID(), &call.writeID
-	if call.window = d.windows[shard]; call.window == nil {
+	key, id := call.getWindowKey(), &call.writeID
+	if call.window = d.windows[key]; call.window == nil {
 		call.window = &retry.Window{}
-		d.windows[shard] = call.window
+		d.windows[key] = call.window
 	}
-	id.ClientHigh, id.ClientLow, id.Sequence = d.idHigh, d.idLow+uint64(shard), call.window.BeginWrite()
+	id.ClientHigh, id.ClientLow, id.Sequence = d.idHigh, d.idLow+key, call.window.BeginWrite()
 }
 
 // restartConflictedWrite reports whether result, which would end the call, is a conflict without its value.

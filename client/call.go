@@ -30,6 +30,8 @@ type call struct {
 	start, deadline time.Duration
 	retry           retry.State
 	writeID         pb.WriteID
+	// otherShards is as of the call's start.
+	otherShards uint64
 	// window assigned the sequence of writeID. It is nil if the next attempt needs a new sequence.
 	window *retry.Window
 	// writeDeadline is the deadline of the next attempt's writeID, or zero before the first.
@@ -99,6 +101,7 @@ func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done 
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
 	call.RequestBytes, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
 	d.selector.PrepareCall(&call.Call)
+	call.otherShards = computeOtherShards(request.Txn, d.selector.Routes)
 
 	d.mutex.Lock()
 	if refusal := d.checkAdmission(call); refusal != nil {

@@ -34,7 +34,9 @@ func (d *dispatcher) connectNode(node *nodeselect.Node) {
 		d.mutex.Lock()
 		defer d.unlock()
 		now := readClock()
-		d.lastDialError = err
+		if d.lastDialError = err; !d.selector.IsConnected() {
+			d.refusals.recordFailure(node.Address, err, now)
+		}
 		d.selector.MarkFailed(node, now)
 		d.waiting.pollAfterChange(node, now)
 	}
@@ -81,7 +83,7 @@ func (d *dispatcher) markReady(added *connection, node *nodeselect.Node, socket 
 		return added.failure
 	}
 	now := readClock()
-	added.node, d.lastDialError = node, nil
+	added.node, d.lastDialError, d.refusals = node, nil, dialRefusals{}
 	d.clock.recordTime(readBatchTime(socket.greeting, now), true)
 	d.connections = append(d.connections, make([]*connection, max(0, node.Index+1-len(d.connections)))...)
 	d.connections[node.Index] = added

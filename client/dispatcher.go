@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
@@ -23,7 +22,7 @@ type dispatcher struct {
 	lifetime   context.Context // canceled by Close
 	cancel     context.CancelFunc
 
-	// idHigh, and idLow plus a shard's ID, identify the client in each WriteID.
+	// idHigh, and idLow plus a key of windows, identify the client in each WriteID.
 	idHigh, idLow uint64
 	timer         wakeTimer
 	inbox         inbox
@@ -39,12 +38,13 @@ type dispatcher struct {
 	schedule      schedule      // every unfinished call
 	waiting       waitQueues
 	pendingBytes  int
-	windows       map[ids.ShardID]*retry.Window
+	windows       map[uint64]*retry.Window
 	budget        retry.Budget
 	limits        retry.InFlightLimits
 	clock         clusterClock
 	blocking      blockingDetector
 	lastDialError error
+	refusals      dialRefusals
 	stats         Stats
 }
 
@@ -52,7 +52,7 @@ func newDispatcher(config Config, dialer *dialer) *dispatcher {
 	var id [16]byte
 	rand.Read(id[:])
 	d := &dispatcher{
-		config: config, dialer: dialer, windows: map[ids.ShardID]*retry.Window{}, clock: clusterClock{wallEpoch: readWallEpoch()},
+		config: config, dialer: dialer, windows: map[uint64]*retry.Window{}, clock: clusterClock{wallEpoch: readWallEpoch()},
 		idHigh: binary.BigEndian.Uint64(id[:8]), idLow: binary.BigEndian.Uint64(id[8:]),
 	}
 	d.lifetime, d.cancel = context.WithCancel(context.Background())
@@ -76,12 +76,6 @@ func (d *dispatcher) copyClock() *clusterClock {
 	d.mutex.Lock()
 	defer d.unlock()
 	return new(d.clock)
-}
-
-func (d *dispatcher) listAddresses() []string {
-	d.mutex.Lock()
-	defer d.unlock()
-	return d.selector.ListAddresses()
 }
 
 // cancelCall does nothing if call is nil, or has finished.

@@ -14,7 +14,7 @@ func (c *call) getFlow() retry.Flow {
 	return retry.Flow{
 		Shard: c.GetShardID(), IsWrite: c.Request.IsWrite(), IsInDoubt: c.retry.IsInDoubt(),
 		IsCostly:     c.Request.Kind().ReadsRange || c.RequestBytes >= admission.MinLargeWriteBytes,
-		TimeoutClass: retry.GetTimeoutClass(c.getTimeout()),
+		TimeoutClass: retry.GetTimeoutClass(c.getTimeout()), OtherShards: c.otherShards,
 	}
 }
 

@@ -61,6 +61,8 @@ type mockNode struct {
 	clockError        atomic.Int64
 	isTimeUnconfirmed atomic.Bool
 	hybridTime        atomic.Int64
+	// isForeign makes the node one of another cluster.
+	isForeign atomic.Bool
 }
 
 // exchange is one attempt as a node received it.
@@ -128,6 +130,9 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) (rpc.Welcome, error) {
 		n.handshakeGate.RLock()
 		defer n.handshakeGate.RUnlock()
+		if n.isForeign.Load() {
+			return rpc.Welcome{}, rpc.Identity{ClusterID: "other"}.CheckExpected(rpc.Identity{ClusterID: "mock"})
+		}
 		return rpc.Welcome{Identity: rpc.Identity{ClusterID: "mock", NodeID: ids.NodeID(nodeIndex + 1)}}, nil
 	})
 	if err != nil {
@@ -156,7 +161,7 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 			var response *pb.Response
 			if routes := n.routes.Load(); request.GetRoutes == nil {
 				response = handle(exchange{request, nodeIndex, send})
-			} else if request.Id == nodeselect.LeaderQueryID {
+			} else if request.Id == nodeselect.LeaderQueryID && (routes == nil || len(request.GetRoutes.Start)+len(request.GetRoutes.End) > 0) {
 				response = newApplied()
 			} else if request.Id == nodeselect.PingID {
 				n.pingCount.Add(1)

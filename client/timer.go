@@ -34,7 +34,7 @@ func (t *wakeTimer) reset() {
 // in large steps, so a stream of prompt responses rarely resets it, and never fires it.
 func (d *dispatcher) updateWakeTime() bool {
 	current := time.Duration(d.timer.wakeTime.Load())
-	next := min(d.schedule.getNextWakeTime(), d.selector.GetNextDialTime(), d.selector.GetNextCheckTime())
+	next := min(d.schedule.getNextWakeTime(), d.selector.GetNextDialTime(), d.selector.GetNextCheckTime(), d.selector.GetMemberQueryTime())
 	if current == 0 || next == nodeselect.Never || next >= current && next-current < d.selector.GetPingDelay()/2 {
 		return false
 	}
@@ -71,6 +71,9 @@ func (d *dispatcher) runDueSteps(dueTime time.Duration) (isDone bool) {
 			return false
 		}
 		d.advanceCall(next, now)
+	}
+	if target, query := d.selector.TakeMemberQuery(now); query != nil {
+		d.sendQuery(target, query)
 	}
 	if d.selector.GetNextDialTime() <= now {
 		d.startDials(now)

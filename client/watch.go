@@ -25,6 +25,8 @@ const (
 	// The delay before a watch resumes is random, below a limit that doubles likewise.
 	minWatchBackoff = 50 * time.Millisecond
 	maxWatchBackoff = 2 * time.Second
+	// A watch of a client without a connection asks for one within each watchDialInterval.
+	watchDialInterval = 500 * time.Millisecond
 )
 
 // ErrCursorTooOld is wrapped by the RejectedError of a watch whose next changes are no longer kept.
@@ -83,6 +85,7 @@ type WatchOptions struct {
 
 // Watch yields each committed change of [start, end) exactly once, expiries included. An empty end means no upper bound.
 // It continues through splits, moves and failures of nodes, until ctx ends or it has yielded an error.
+// It fails once the nodes have refused the client's certificate, or have belonged to another cluster, for 10 s.
 func (c *Client) Watch(ctx context.Context, start, end string, options WatchOptions) iter.Seq2[Changes, error] {
 	return func(yield func(Changes, error) bool) {
 		cursor, err := base64.StdEncoding.DecodeString(options.Cursor)
@@ -110,13 +113,24 @@ type watch struct {
 	yield                   func(Changes, error) bool
 	silenceTimeout, backoff time.Duration
 	decoder                 changesDecoder
+	failures                watchFailures
 }
 
 // runStreams returns nil once the caller has stopped the iteration.
 func (w *watch) runStreams(ctx context.Context) error {
-	for address := ""; ; w.backoff = min(2*w.backoff, maxWatchBackoff) {
-		address = w.client.watchChannels.selectAddress(w.client.dispatcher.listAddresses(), address)
+	for {
+		addresses, refusal := w.client.dispatcher.listWatchAddresses()
+		if refusal != nil {
+			return refusal
+		} else if addresses == nil {
+			if err := sleepRandomly(ctx, watchDialInterval); err != nil {
+				return err
+			}
+			continue
+		}
+		address := w.client.watchChannels.selectAddress(w.failures.listCandidates(addresses, readClock()))
 		failure := status.Convert(w.runStream(ctx, address))
+		w.failures.recordFailure(address, readClock())
 		switch failure.Code() {
 		case codes.OK:
 			return nil
@@ -129,11 +143,20 @@ func (w *watch) runStreams(ctx context.Context) error {
 		case codes.FailedPrecondition, codes.Unimplemented:
 			return &RejectedError{Reason: ReasonUnavailable, Message: "watches begin to work once every node is upgraded: " + failure.Message()}
 		}
-		select {
-		case <-time.After(1 + rand.N(w.backoff)):
-		case <-ctx.Done():
-			return &RejectedError{Reason: ReasonUnavailable, Message: "the watch has ended: " + context.Cause(ctx).Error(), cause: ctx.Err()}
+		if err := sleepRandomly(ctx, w.backoff); err != nil {
+			return err
 		}
+		w.backoff = min(2*w.backoff, maxWatchBackoff)
+	}
+}
+
+// sleepRandomly returns the error of a watch whose context has ended, or nil.
+func sleepRandomly(ctx context.Context, maxDelay time.Duration) error {
+	select {
+	case <-time.After(1 + rand.N(maxDelay)):
+		return nil
+	case <-ctx.Done():
+		return &RejectedError{Reason: ReasonUnavailable, Message: "the watch has ended: " + context.Cause(ctx).Error(), cause: ctx.Err()}
 	}
 }
 
@@ -153,7 +176,7 @@ func (w *watch) runStream(ctx context.Context, address string) error {
 	defer silence.Stop()
 	recoveryEpoch := c.routes.GetRecoveryEpoch()
 	channel.sendCommand(&pb.WatchCommand{WatchId: id, Open: w.request.CloneVT(), RecoveryEpoch: recoveryEpoch})
-	for update := <-updates; !isInterrupted.Load() && ctx.Err() == nil; update = <-updates {
+	for update, isFirst := <-updates, true; !isInterrupted.Load() && ctx.Err() == nil; update, isFirst = <-updates, false {
 		if silence.Stop(); update.ErrorCode != 0 {
 			return status.Error(codes.Code(update.ErrorCode), update.ErrorMessage)
 		}
@@ -165,6 +188,9 @@ func (w *watch) runStream(ctx context.Context, address string) error {
 			return err
 		}
 		w.request.Cursor, w.silenceTimeout, w.backoff = append(w.request.Cursor[:0], cursor...), minWatchSilence, minWatchBackoff
+		if !isFirst { // Even a node that reaches no replica sends one response.
+			w.failures = watchFailures{}
+		}
 		if !w.yield(changes, nil) {
 			return nil
 		}

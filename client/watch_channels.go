@@ -167,16 +167,12 @@ func (c *watchChannel) runSender(ctx context.Context, stream pb.Watch_WatchManyC
 	}
 }
 
-// selectAddress returns a random one of addresses, which it changes, other than failed if it can.
-func (p *watchChannels) selectAddress(addresses []string, failed string) string {
-	others := slices.DeleteFunc(addresses, func(address string) bool { return address == failed })
-	if len(others) == 0 {
-		return failed
-	}
+// selectAddress returns a random one of candidates.
+func (p *watchChannels) selectAddress(candidates []string) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.remainingCount == 0 || !slices.Contains(others, p.address) {
-		p.address, p.remainingCount = others[rand.N(len(others))], watchesPerSelection
+	if p.remainingCount == 0 || !slices.Contains(candidates, p.address) {
+		p.address, p.remainingCount = candidates[rand.N(len(candidates))], watchesPerSelection
 	}
 	p.remainingCount--
 	return p.address

@@ -168,8 +168,7 @@ func (s *Selector) drawDialable(now time.Duration) *Node {
 	return draw(s.nodes)
 }
 
-// keepConnected restores the last connection even of an idle client. Each new
-// connection names current members, so the client outlives all the nodes that it knew.
+// keepConnected restores the last connection even of an idle client, which needs one to learn of new nodes.
 func (s *Selector) keepConnected(now time.Duration) {
 	if len(s.ready)+len(s.dials.planned)+s.dials.runningCount == 0 {
 		node := s.drawDialable(Never)

@@ -115,6 +115,7 @@ type Selector struct {
 	// gateways are as a node last ranked them.
 	gateways                                         []ids.NodeID
 	homeRepairTime, bulkEndTime, nextLeaderQueryTime time.Duration
+	memberQueryTime                                  time.Duration
 }
 
 // New returns a Selector with no route and no connection.
@@ -196,6 +197,9 @@ func (s *Selector) MarkReady(node *Node, greeting Greeting, now time.Duration) {
 		state.path.pongTime, state.path.roundTrip = now, (now-node.dialTime)/handshakeRoundTrips
 	}
 	if node.nodeState = state; node.primary == nil {
+		if len(s.ready) == 0 {
+			s.postponeMemberQuery(now)
+		}
 		s.ready, s.reached[node.id] = append(s.ready, node), node
 		s.learnGateways(greeting.Gateways, now)
 	}
@@ -206,6 +210,7 @@ func (s *Selector) MarkFailed(node *Node, now time.Duration) {
 	s.dials.finishDial(node, false, now)
 	s.paths.unansweredCount -= node.path.sentCount - node.path.answeredCount
 	if node.IsReady() {
+		s.expediteMemberQuery(now)
 		s.homeRepairTime = now + homeRepairDelay + s.drawDuration(homeRepairDelay)
 		s.ready = slices.DeleteFunc(s.ready, func(other *Node) bool { return other == node })
 	}
@@ -235,19 +240,11 @@ func (s *Selector) FindSurplus(now time.Duration) *Node {
 
 // MarkClosed records that the client has closed a working connection.
 func (s *Selector) MarkClosed(node *Node, now time.Duration) {
+	memberQueryTime := s.memberQueryTime
 	s.MarkFailed(node, now)
-	node.failureCount, node.redialTime = 0, 0
+	node.failureCount, node.redialTime, s.memberQueryTime = 0, 0, memberQueryTime
 }
 
 func (s *Selector) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
-}
-
-// ListAddresses returns the addresses of the endpoints, and of the nodes that the Selector has learned.
-func (s *Selector) ListAddresses() []string {
-	addresses := make([]string, len(s.nodes))
-	for index, node := range s.nodes {
-		addresses[index] = node.Address
-	}
-	return addresses
 }

@@ -30,6 +30,8 @@ type Flow struct {
 	Shard                        ids.ShardID
 	IsWrite, IsCostly, IsInDoubt bool
 	TimeoutClass                 uint8
+	// OtherShards is a digest of a transaction's other shards, for any of which it may wait. It is zero if there are none.
+	OtherShards uint64
 }
 
 // GetTimeoutClass is equal for timeouts within a factor of four. A node refuses short timeouts first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc/metadata"
 
@@ -41,6 +42,9 @@ func (i Identity) CheckExpected(expected Identity) error {
 	}
 	return nil
 }
+
+// IsOtherCluster recognizes that error of CheckExpected. A node sends only its text, with the code of any other outage.
+func IsOtherCluster(err error) bool { return strings.Contains(err.Error(), ", but reached cluster ") }
 
 // EncodeMetadata returns the header of a node's gRPC responses: its release, and the IDs that are set.
 func (i Identity) EncodeMetadata() metadata.MD {
