@@ -2,7 +2,7 @@
 import { randomUUID } from "node:crypto";
 
 import { checkArray, checkOptionNames, newArgumentError, toBytes, toVersion } from "./arguments.js";
-import type { Dispatcher } from "./dispatcher.js";
+import type { Execute } from "./dispatcher.js";
 import { DELETE_RANGE, LOAD } from "./encoding.js";
 import { quoteKey, RejectedError, UnknownOutcomeError } from "./errors.js";
 import type * as pb from "./protocol.js";
@@ -24,7 +24,7 @@ function convertPartialFailure(error: unknown, progress: string, idempotencyKey?
 }
 
 /** Returns whether earlier calls with the idempotency key had deleted every part. */
-export async function deleteRange(dispatcher: Dispatcher, range: pb.DeleteRangeRequest, options: CallOptions): Promise<boolean> {
+export async function deleteRange(execute: Execute, range: pb.DeleteRangeRequest, options: CallOptions): Promise<boolean> {
   const idempotencyKey = range.idempotencyKey ? copyBytes(range.idempotencyKey) : Buffer.from(randomUUID());
   const first = { ...range, idempotencyKey };
   let isNewKey = !range.idempotencyKey;
@@ -32,7 +32,7 @@ export async function deleteRange(dispatcher: Dispatcher, range: pb.DeleteRangeR
   for (let part: pb.DeleteRangeRequest | undefined = first; part;) {
     const request: pb.DeleteRangeRequest = { ...part, isNewKey };
     try {
-      const response: pb.Response = await dispatcher.execute(DELETE_RANGE, request, options);
+      const response: pb.Response = await execute(DELETE_RANGE, request, options);
       // A part that is not replayed derives the next key from a new version.
       isNewKey ||= !response.replayed;
       isReplayed &&= !isNewKey && !response.replayedForWriteId;
@@ -89,7 +89,7 @@ function convertLoadRecord(record: LoadRecord | ConditionalLoadRecord, isConditi
 
 /** Returns the keys that had another version than the expected one. */
 export async function loadRecords(
-  dispatcher: Dispatcher,
+  execute: Execute,
   records: readonly LoadRecord[],
   isConditional: boolean,
   options: CallOptions,
@@ -111,7 +111,7 @@ export async function loadRecords(
       ? { conditionalRecords: part, expectedVersions: part.map((entry) => entry.expectedVersion) }
       : { records: part };
     try {
-      const response = await dispatcher.execute(LOAD, load, options);
+      const response = await execute(LOAD, load, options);
       const conflictingIndexes = new Set(response.conflictingIndexes);
       for (const [index, { key }] of part.entries()) {
         if (conflictingIndexes.has(index)) conflictingKeys.push(key);

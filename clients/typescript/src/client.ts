@@ -52,7 +52,7 @@ export class Client {
     return this.#dispatcher.pool.clusterId ?? "";
   }
 
-  /** Waits for the pending requests, ends all watches, and closes the connections, which keep the process running. */
+  /** Waits for the pending calls, ends all watches, and closes the connections, which keep the process running. */
   close(): Promise<void> {
     return this.#dispatcher.close();
   }
@@ -145,19 +145,19 @@ export class Client {
       allowUnbounded: toBoolean("allowUnbounded", options.allowUnbounded),
       idempotencyKey: toIdempotencyKey(options.idempotencyKey),
     };
-    return { outcome: "applied", replayed: await deleteRange(this.#dispatcher, request, options) };
+    return { outcome: "applied", replayed: await this.#dispatcher.executeParts((execute) => deleteRange(execute, request, options)) };
   }
 
   /** Writes records unconditionally, in bulk and not atomically. The last record of a repeated key wins. */
   async load(records: readonly types.LoadRecord[], options: types.CallOptions = {}): Promise<void> {
     checkOptionNames(options, CALL_OPTIONS);
-    await loadRecords(this.#dispatcher, records, false, options);
+    await this.#dispatcher.executeParts((execute) => loadRecords(execute, records, false, options));
   }
 
   /** Is like `load`, but skips each record whose key has another version than the expected one, and returns those keys. */
   async loadIf(records: readonly types.ConditionalLoadRecord[], options: types.CallOptions = {}): Promise<{ conflictingKeys: Buffer[] }> {
     checkOptionNames(options, CALL_OPTIONS);
-    return { conflictingKeys: await loadRecords(this.#dispatcher, records, true, options) };
+    return { conflictingKeys: await this.#dispatcher.executeParts((execute) => loadRecords(execute, records, true, options)) };
   }
 
   /** It is not async, because a suspended function would keep the builder's objects while the write is pending. */

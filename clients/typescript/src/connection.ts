@@ -1,10 +1,7 @@
-import { isIP } from "node:net";
-import { checkServerIdentity } from "node:tls";
-
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import * as grpc from "@grpc/grpc-js";
 
-import { toBytes } from "./arguments.js";
+import { createChannel, SocketObserver } from "./channel.js";
 import { appendAttempt, type EncodedRequest } from "./encoding.js";
 import * as pb from "./protocol.js";
 import type { TlsOptions } from "./types.js";
@@ -19,39 +16,24 @@ const MAX_BATCH_BYTES = 256 << 10;
 /** The routes of this many shards name the other nodes that a client may dial. */
 const DISCOVERY_ROUTE_COUNT = 32;
 const ROUTE_QUERY_ID = 1;
-
-const CHANNEL_OPTIONS: grpc.ChannelOptions = {
-  "grpc.max_receive_message_length": pb.MAX_MESSAGE_BYTES,
-  "grpc.use_local_subchannel_pool": 1,
-  "grpc.enable_retries": 0,
-  "grpc.enable_channelz": 0,
-  "grpc.enable_http_proxy": 0,
-  "grpc.service_config_disable_resolution": 1,
-  // A name may list all nodes.
-  "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ pick_first: { shuffleAddressList: true } }] }),
-  "grpc-node.flow_control_window": 4 << 20,
-};
+/** These exceed what HTTP/2 and TLS add to a message. */
+const MESSAGE_OVERHEAD_BYTES = 64;
+const MESSAGE_OVERHEAD_FACTOR = 1.01;
 
 export interface ConnectionListener<A extends EncodedRequest> {
   /** The highest that any node has reported. */
   readonly hybridTimeMicros: bigint;
+  readonly recoveryEpoch: bigint;
   onReady(connection: Connection<A>): void;
   /** `attempts` has the attempt of each of the batch's responses. */
   onBatch(connection: Connection<A>, batch: pb.ResponseBatch, attempts: (A | undefined)[]): void;
   onClose(connection: Connection<A>, error: Error, unanswered: A[]): void;
 }
 
-function createChannel(address: string, tls: TlsOptions | undefined): grpc.Client {
-  if (!tls) return new grpc.Client(`dns:${address}`, grpc.credentials.createInsecure(), CHANNEL_OPTIONS);
-  const host = address.slice(0, address.lastIndexOf(":")).replace(/^\[(.*)\]$/, "$1");
-  const credentials = grpc.credentials.createSsl(toBytes("tls.ca", tls.ca), toBytes("tls.key", tls.key), toBytes("tls.cert", tls.cert), {
-    checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
-  });
-  // Node.js deprecates an IP address as the server name of a handshake. A node ignores that name.
-  return new grpc.Client(`dns:${address}`, credentials, {
-    ...CHANNEL_OPTIONS,
-    "grpc.ssl_target_name_override": isIP(host) ? "splitkv" : host,
-  });
+/** The unanswered attempts of one flow on one connection. */
+interface FlowUsage {
+  count: number;
+  byteCount: number;
 }
 
 /** One stream of batched requests to one node. After any failure, a new Connection replaces it. */
@@ -65,11 +47,18 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   silentCheckCount = 0;
   /** The checks since a ping after which the node has sent nothing. */
   checksSincePing: number | undefined;
-  /** The addresses of other nodes, as this one has named them. */
-  memberAddresses: string[] = [];
+  /** The checks since the last query for routes. */
+  checksSinceRouteQuery = 0;
+  /** The node's first answer, which counts only once its cluster is known to be the client's. */
+  firstRoutes: pb.Route[] = [];
   /** The number of watches that depend on the node's liveness. */
   watchCount = 0;
 
+  readonly #sockets = new SocketObserver();
+  #checkedByteCount = 0;
+  #decodedByteCount = 0;
+  /** Release v0.4.0 rejects those fields. */
+  #acceptsRouting = false;
   readonly #channel: grpc.Client;
   readonly #metadata = new grpc.Metadata();
   readonly #stream: grpc.ClientDuplexStream<Uint8Array, pb.ResponseBatch>;
@@ -80,6 +69,8 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
    */
   #attempts: (A | undefined)[] = [];
   readonly #attemptIds: number[] = [];
+  readonly #usages: FlowUsage[] = [];
+  readonly #usageByFlow = new WeakMap<object, FlowUsage>();
   readonly #freeSlots: number[] = [];
   #inFlightCount = 0;
   readonly #cancelFunctions: (() => void)[] = [];
@@ -96,28 +87,46 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     listener: ConnectionListener<A>,
   ) {
     this.#listener = listener;
-    this.#channel = createChannel(address, tls);
+    this.#channel = createChannel(address, tls, this.#sockets);
     if (expectedClusterId) this.#metadata.set(pb.CLUSTER_ID_HEADER, expectedClusterId);
     this.#stream = this.openStream(pb.KV_STREAM_METHOD, pb.ResponseBatch);
     this.#stream.on("metadata", (header: grpc.Metadata) => {
       this.clusterId = header.get(pb.CLUSTER_ID_HEADER).join();
       this.nodeId = header.get(pb.NODE_ID_HEADER).join();
+      this.#acceptsRouting = header.get(pb.RELEASE_HEADER).length > 0;
       // The channel may reconnect for a later stream, and then must reach the same cluster.
       this.#metadata.set(pb.CLUSTER_ID_HEADER, this.clusterId);
     });
     this.#stream.on("data", (batch: pb.ResponseBatch) => this.#receiveBatch(batch));
-    this.#stream.on("error", (error) => this.close(error));
+    this.#stream.on("error", (error) => this.close(this.#sockets.tlsError ?? error));
     this.#stream.on("end", () => this.close(new Error("the node has ended the stream")));
-    const routeQuery = { id: BigInt(ROUTE_QUERY_ID), getRoutes: { limit: DISCOVERY_ROUTE_COUNT } };
-    this.#stream.write(pb.RequestBatch.encode({ requests: [routeQuery] }).finish());
+    this.sendRouteQuery();
   }
 
   get inFlightCount(): number {
     return this.#inFlightCount;
   }
 
-  get hasRoom(): boolean {
-    return this.#inFlightCount < MAX_IN_FLIGHT_COUNT && this.#inFlightBytes < MAX_IN_FLIGHT_BYTES;
+  get tlsError(): Error | undefined {
+    return this.#sockets.tlsError;
+  }
+
+  /** It grows only while a large message arrives. */
+  get undecodedByteCount(): number {
+    return this.#sockets.receivedByteCount - this.#decodedByteCount;
+  }
+
+  /** A flow may use only as much as stays free, so those whose shards are down leave room for the others. */
+  hasRoom(flow: object): boolean {
+    const { count, byteCount } = this.#getUsage(flow);
+    return count < MAX_IN_FLIGHT_COUNT - this.#inFlightCount && byteCount < MAX_IN_FLIGHT_BYTES - this.#inFlightBytes;
+  }
+
+  /** Ends the silence of a ready node if any bytes have arrived since the last call. */
+  checkReceivedBytes(): void {
+    const byteCount = this.#sockets.receivedByteCount;
+    if (byteCount > this.#checkedByteCount && this.isReady) this.#endSilence();
+    this.#checkedByteCount = byteCount;
   }
 
   listUnanswered(): A[] {
@@ -126,20 +135,28 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
 
   /** The stream takes encoded messages, and is cancelled when the connection closes. */
   openStream<Output>(method: string, output: { decode(bytes: Uint8Array): Output }): grpc.ClientDuplexStream<Uint8Array, Output> {
-    const stream = this.#channel.makeBidiStreamRequest(method, pb.viewBytes, (bytes) => output.decode(bytes), this.#metadata);
+    const decode = (bytes: Uint8Array): Output => {
+      this.#decodedByteCount += bytes.length * MESSAGE_OVERHEAD_FACTOR + MESSAGE_OVERHEAD_BYTES;
+      return output.decode(bytes);
+    };
+    const stream = this.#channel.makeBidiStreamRequest(method, pb.viewBytes, decode, this.#metadata);
     this.#cancelFunctions.push(() => stream.cancel());
     return stream;
   }
 
+  /** Cancels all streams but the first, which carries the requests. */
+  cancelWatches(): void {
+    for (const cancel of this.#cancelFunctions.splice(1)) cancel();
+  }
+
   /** The requests of one turn of the event loop share a batch. */
-  send(attempt: A, remainingMs: number, writeId: pb.WriteID | undefined): void {
+  send(attempt: A, flow: object, routing: Uint8Array, remainingMs: number, writeId: pb.WriteID | undefined): void {
     const slot = this.#freeSlots.pop() ?? this.#attempts.length;
     const id = (this.#attemptIds[slot] ?? slot) + SLOT_COUNT;
     this.#attemptIds[slot] = id;
-    appendAttempt(this.#batch, id, attempt, remainingMs, writeId);
+    appendAttempt(this.#batch, id, attempt, this.#acceptsRouting ? routing : pb.EMPTY_BYTES, remainingMs, writeId);
     this.#attempts[slot] = attempt;
-    this.#inFlightCount++;
-    this.#inFlightBytes += attempt.body.length;
+    this.#addUsage((this.#usages[slot] = this.#getUsage(flow)), 1, attempt.body.length);
     this.#batchBytes += attempt.body.length;
     if (++this.#batchCount >= MAX_BATCH_COUNT || this.#batchBytes >= MAX_BATCH_BYTES) {
       this.#flush();
@@ -158,6 +175,12 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     this.#stream.write(pb.EMPTY_BYTES);
   }
 
+  sendRouteQuery(): void {
+    this.checksSinceRouteQuery = 0;
+    const query = { id: BigInt(ROUTE_QUERY_ID), getRoutes: { limit: DISCOVERY_ROUTE_COUNT } };
+    this.#stream.write(pb.RequestBatch.encode({ requests: [query] }).finish());
+  }
+
   close(error: Error): void {
     if (this.isClosed) return;
     this.isClosed = true;
@@ -169,33 +192,51 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     this.#listener.onClose(this, error, unanswered);
   }
 
+  #getUsage(flow: object): FlowUsage {
+    let usage = this.#usageByFlow.get(flow);
+    if (!usage) this.#usageByFlow.set(flow, (usage = { count: 0, byteCount: 0 }));
+    return usage;
+  }
+
+  #addUsage(usage: FlowUsage, count: number, byteCount: number): void {
+    usage.count += count;
+    usage.byteCount += byteCount;
+    this.#inFlightCount += count;
+    this.#inFlightBytes += byteCount;
+  }
+
+  #endSilence(): void {
+    this.silentCheckCount = 0;
+    this.checksSincePing = undefined;
+  }
+
   #flush(): void {
-    this.#stream.write(pb.RequestBatch.encode({ hybridTimeMicros: this.#listener.hybridTimeMicros }, this.#batch).finish());
+    const { hybridTimeMicros, recoveryEpoch } = this.#listener;
+    this.#stream.write(pb.RequestBatch.encode({ hybridTimeMicros, recoveryEpoch }, this.#batch).finish());
     this.#batchCount = 0;
     this.#batchBytes = 0;
   }
 
   #receiveBatch(batch: pb.ResponseBatch): void {
     if (this.isClosed) return;
-    this.silentCheckCount = 0;
-    this.checksSincePing = undefined;
+    this.#endSilence();
     const responses = batch.responses ?? [];
     const attempts = responses.map((response) => {
       const id = Number(response.id);
       const slot = id % SLOT_COUNT;
       const attempt = this.#attemptIds[slot] === id ? this.#attempts[slot] : undefined;
-      if (attempt) {
+      const usage = this.#usages[slot];
+      if (attempt && usage) {
         this.#attempts[slot] = undefined;
         this.#freeSlots.push(slot);
-        this.#inFlightCount--;
-        this.#inFlightBytes -= attempt.body.length;
+        this.#addUsage(usage, -1, -attempt.body.length);
       }
       return attempt;
     });
     this.#listener.onBatch(this, batch, attempts);
     if (!this.isReady) {
       this.isReady = true;
-      this.memberAddresses = (responses[0]?.routes ?? []).flatMap((route) => route.addresses ?? []);
+      this.firstRoutes = responses[0]?.routes ?? [];
       this.#listener.onReady(this);
     }
   }

@@ -9,10 +9,11 @@ import { checkTimeout, newArgumentError } from "./arguments.js";
 import type { Connection } from "./connection.js";
 import { encodeBody, type RequestKind } from "./encoding.js";
 import { createWithoutStack, RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
-import { ConnectionPool, type PoolListener } from "./pool.js";
+import { ConnectionPool, MAX_UNAVAILABLE_MS, type PoolListener } from "./pool.js";
 import * as pb from "./protocol.js";
+import { ShardMap, toComparable } from "./shards.js";
 import type { CallOptions, ClientOptions } from "./types.js";
-import { ClusterClock, SequenceWindow, TIME_QUERY_DEADLINE_MICROS } from "./write-ids.js";
+import { ClusterClock, createClientHigh, SequenceWindow, TIME_QUERY_DEADLINE_MICROS } from "./write-ids.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_PENDING_COUNT = 131_072;
@@ -38,14 +39,36 @@ const REASONS = new Map<pb.Failure_Reason | undefined, RejectionReason>([
   [pb.Failure_Reason.RESTORING, "restoring"],
 ]);
 
+function newClosedError(): RejectedError {
+  return new RejectedError("unavailable", "the client is closed");
+}
+
 function getReason(failure: pb.Failure | undefined): RejectionReason {
   return failure?.snapshotLost ? "snapshotLost" : (REASONS.get(failure?.reason) ?? "unavailable");
 }
 
-/** One request, until its result. It has at most one attempt in flight. */
+/** Resolves with a response that is applied or a conflict. */
+export type Execute = <Body>(kind: RequestKind<Body>, request: Body, options: CallOptions) => Promise<pb.Response>;
+
+/**
+ * The requests that wait for the same shards. Each flow has a client ID, because a shard keeps
+ * all results from an ID's watermark on, which one write that waits for another shard would hold back.
+ */
+class Flow {
+  /** The calls that wait for a connection with room, in order of arrival. */
+  readonly queue = new Set<Call>();
+  /** The time of the first answer that reached no leader, since the last success. */
+  unavailableSince: number | undefined;
+
+  constructor(readonly window: SequenceWindow) {}
+}
+
+/** One request, until its result. Only an earlier attempt's success counts beside the answer to its current one. */
 class Call {
   attemptCount = 0;
-  /** Set while an attempt is in flight. */
+  /** It follows the key's route, and is set whenever the call is queued or sent. */
+  flow!: Flow;
+  /** Set while the current attempt is in flight. */
   connection: Connection | undefined;
   /** The connection on which the last attempt reached no leader. */
   avoided: Connection | undefined;
@@ -64,6 +87,8 @@ class Call {
   constructor(
     readonly kind: RequestKind<never>,
     readonly body: Uint8Array,
+    readonly firstKey: string,
+    readonly flowIndex: number,
     readonly timeoutMs: number,
     readonly resolve: (response: pb.Response) => void,
     readonly reject: (error: Error) => void,
@@ -82,38 +107,44 @@ class Call {
 export class Dispatcher implements PoolListener<Call> {
   readonly pool: ConnectionPool<Call>;
   hybridTimeMicros = 0n;
+  readonly timeoutMs: number;
 
-  readonly #timeoutMs: number;
   readonly #clock = new ClusterClock();
-  #window = new SequenceWindow();
-  /** The calls that wait for a connection with room, in order of arrival. */
-  readonly #queue = new Set<Call>();
+  readonly #clientHigh = createClientHigh();
+  readonly #shards = new ShardMap<Flow>();
+  /** It includes all flows that have a queue. */
+  readonly #waitingFlows = new Set<Flow>();
+  /** It counts each request, and each call of executeParts. */
   #pendingCount = 0;
   #pendingBytes = 0;
   #closing: Promise<void> | undefined;
   #onIdle: (() => void) | undefined;
 
   constructor(options: ClientOptions) {
-    this.#timeoutMs = checkTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    this.timeoutMs = checkTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
     this.pool = new ConnectionPool<Call>(options, this);
   }
 
   connect(): Promise<void> {
-    return this.pool.connect(this.#timeoutMs);
+    return this.pool.connect(this.timeoutMs);
   }
 
-  /** Resolves with a response that is applied or a conflict. */
-  execute<Body>(kind: RequestKind<Body>, request: Body, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<pb.Response> {
-    const body = encodeBody(kind, request);
-    return new Promise((resolve, reject) => {
-      this.#checkAdmission(body.length, signal);
-      const call = new Call(kind, body, checkTimeout(timeoutMs), resolve, reject);
-      this.#pendingCount++;
-      this.#pendingBytes += body.length;
-      call.timer = setTimeout(this.#expireCall, timeoutMs, call);
-      if (signal) call.removeAbortListener = onAbort(signal, () => this.#abortCall(call, "aborted by the signal"));
-      this.#enqueueCall(call);
-    });
+  get recoveryEpoch(): bigint {
+    return this.#shards.recoveryEpoch;
+  }
+
+  readonly execute: Execute = (kind, request, options) =>
+    this.#closing ? Promise.reject(newClosedError()) : this.#executePart(kind, request, options);
+
+  /** Runs a call of several requests. A close waits for all of them. */
+  async executeParts<Result>(run: (execute: Execute) => Promise<Result>): Promise<Result> {
+    if (this.#closing) throw newClosedError();
+    this.#pendingCount++;
+    try {
+      return await run(this.#executePart);
+    } finally {
+      this.#releasePending();
+    }
   }
 
   /** Refuses new calls, and closes the connections once the pending ones have finished. */
@@ -134,14 +165,22 @@ export class Dispatcher implements PoolListener<Call> {
     if (batch.hybridTimeMicros && batch.hybridTimeMicros > this.hybridTimeMicros) this.hybridTimeMicros = batch.hybridTimeMicros;
     let hasSuccess = false;
     for (const [index, response] of (batch.responses ?? []).entries()) {
+      if (response.routes?.length) this.pool.learnRoutes(response.routes);
       const call = calls[index];
-      if (!call || call.isFinished) continue;
+      if (!call) continue;
+      // The timeouts of all calls may be too short to see an answer, so a late one also counts for the node's health.
+      const isCurrent = call.connection === connection && !call.isFinished;
       if (response.outcome === pb.Outcome.APPLIED || response.outcome === pb.Outcome.CONFLICT) {
         hasSuccess = true;
-        this.#finishCall(call);
-        call.resolve(response);
+        call.flow.unavailableSince = undefined;
+        // An earlier attempt's conflict says nothing about the current one.
+        if (isCurrent || (response.outcome === pb.Outcome.APPLIED && !call.isFinished)) {
+          this.#finishCall(call);
+          call.resolve(response);
+        }
       } else {
-        this.#handleFailure(call, response.outcome === pb.Outcome.REJECTED, response.failure ?? {});
+        if (getReason(response.failure) === "unavailable") this.#recordUnavailable(connection, call.flow);
+        if (isCurrent) this.#handleFailure(call, response.outcome === pb.Outcome.REJECTED, response.failure ?? {});
       }
     }
     if (hasSuccess) this.pool.recordSuccess(connection);
@@ -151,19 +190,49 @@ export class Dispatcher implements PoolListener<Call> {
   onClose(connection: Connection, error: Error, unanswered: Call[]): void {
     const failure = { reason: pb.Failure_Reason.UNAVAILABLE, message: `${connection.address}: ${error.message}` };
     for (const call of unanswered) {
-      if (!call.isFinished) this.#handleFailure(call, false, failure);
+      if (call.connection === connection && !call.isFinished) this.#handleFailure(call, false, failure);
     }
     this.#sendQueued();
+  }
+
+  onSilence(connection: Connection, calls: Call[]): void {
+    this.onClose(connection, new Error("the node does not answer"), calls);
+  }
+
+  onRoutes(routes: pb.Route[]): void {
+    for (const { shard } of routes) this.#shards.learnShard(shard ?? {});
   }
 
   onCheck(): void {
     this.#sendQueued();
   }
 
+  readonly #executePart: Execute = (kind, request, { timeoutMs = this.timeoutMs, signal }) => {
+    const body = encodeBody(kind, request);
+    const firstKey = toComparable(kind.getFirstKey(request));
+    const operations = kind.listOperations?.(request);
+    const flowIndex = operations ? this.#shards.getFlowIndex(firstKey, operations) : 0;
+    return new Promise((resolve, reject) => {
+      this.#checkAdmission(body.length, signal);
+      const call = new Call(kind, body, firstKey, flowIndex, checkTimeout(timeoutMs), resolve, reject);
+      this.#pendingCount++;
+      this.#pendingBytes += body.length;
+      call.timer = setTimeout(this.#expireCall, timeoutMs, call);
+      if (signal) call.removeAbortListener = onAbort(signal, () => this.#abortCall(call, "aborted by the signal"));
+      this.#enqueueCall(call);
+    });
+  };
+
+  #recordUnavailable(connection: Connection, flow: Flow): void {
+    const now = performance.now();
+    this.pool.recordUnavailable(connection);
+    if (now - (flow.unavailableSince ??= now) > MAX_UNAVAILABLE_MS) this.pool.recordStall();
+  }
+
   #checkAdmission(byteCount: number, signal: AbortSignal | undefined): void {
     if (signal !== undefined && !(signal instanceof AbortSignal)) throw newArgumentError("signal", signal, "an AbortSignal");
     if (signal?.aborted) throw new RejectedError("unavailable", "aborted by the signal");
-    if (this.#closing) throw new RejectedError("unavailable", "the client is closed");
+    if (this.pool.isClosed) throw newClosedError();
     if (byteCount > MAX_REQUEST_BYTES)
       throw new RejectedError("invalid", `the request encodes to ${byteCount} bytes; the limit is 4 MiB of keys and values`);
     if (this.#pendingCount >= MAX_PENDING_COUNT || this.#pendingBytes + byteCount > MAX_PENDING_BYTES) {
@@ -173,40 +242,57 @@ export class Dispatcher implements PoolListener<Call> {
 
   readonly #enqueueCall = (call: Call): void => {
     if (call.isFinished) return;
-    const connection = this.#queue.size === 0 ? this.pool.selectConnection(call.avoided) : undefined;
-    if (connection?.hasRoom) this.#sendAttempt(call, connection);
-    else this.#queue.add(call);
+    const { flows, routing } = this.#shards.findShard(call.firstKey);
+    const flow = (call.flow = flows[call.flowIndex] ??= new Flow(new SequenceWindow(this.#clientHigh)));
+    const connection = flow.queue.size === 0 ? this.pool.selectConnection(call.avoided) : undefined;
+    if (connection?.hasRoom(flow)) {
+      this.#sendAttempt(call, connection, routing);
+    } else {
+      flow.queue.add(call);
+      this.#waitingFlows.add(flow);
+    }
   };
 
   #sendQueued(): void {
-    for (const call of this.#queue) {
+    for (const flow of this.#waitingFlows) {
+      this.#sendFlow(flow);
+      if (flow.queue.size === 0) this.#waitingFlows.delete(flow);
+    }
+  }
+
+  #sendFlow(flow: Flow): void {
+    for (const call of flow.queue) {
+      const { flows, routing } = this.#shards.findShard(call.firstKey);
       const connection = this.pool.selectConnection(call.avoided);
-      if (!connection) return;
-      // A backlog is shed here, while its requests can still be reported as rejected.
-      if (!connection.hasRoom && !call.isInDoubt && performance.now() - call.start > call.timeoutMs / 2) {
+      if (flows[call.flowIndex] !== flow) {
+        flow.queue.delete(call);
+        this.#enqueueCall(call);
+      } else if (connection?.hasRoom(flow)) {
+        flow.queue.delete(call);
+        this.#sendAttempt(call, connection, routing);
+      } else if (connection && !call.isInDoubt && performance.now() - call.start > call.timeoutMs / 2) {
+        // A backlog is shed here, while its requests can still be reported as rejected.
         this.#failCall(call, {
           reason: pb.Failure_Reason.OVERLOADED,
           message: "the request waited half its timeout behind unanswered ones",
         });
-        continue;
+      } else {
+        return;
       }
-      if (!connection.hasRoom) return;
-      this.#queue.delete(call);
-      this.#sendAttempt(call, connection);
     }
   }
 
-  #sendAttempt(call: Call, connection: Connection<Call>): void {
+  #sendAttempt(call: Call, connection: Connection<Call>, routing: Uint8Array): void {
     call.attemptCount++;
     call.connection = connection;
     const remainingMs = Math.max(1, Math.floor(call.deadline - performance.now()));
-    connection.send(call, remainingMs, call.kind.writeIdFieldNumber ? this.#createWriteId(call) : undefined);
+    connection.send(call, call.flow, routing, remainingMs, call.kind.writeIdFieldNumber ? this.#createWriteId(call) : undefined);
   }
 
   /** Once an attempt may have applied, only the watermark and inDoubt change. */
   #createWriteId(call: Call): pb.WriteID {
     if (!call.window) {
-      call.window = this.#window = this.#window.getCurrent();
+      call.window = call.flow.window;
       call.sequence = call.window.beginWrite();
       call.sentMicros = Date.now() * 1000;
     }
@@ -229,7 +315,6 @@ export class Dispatcher implements PoolListener<Call> {
     call.lastFailure = failure;
     call.isInDoubt ||= !isRejected && call.mayApply;
     call.avoided = reason === "unavailable" ? connection : undefined;
-    if (call.avoided) this.pool.recordUnavailable(call.avoided);
 
     const delayMs = this.#restartWrite(call, failure) ? 0 : getRetryDelay(call, reason, failure);
     if (delayMs === undefined) this.#failCall(call, failure);
@@ -274,7 +359,6 @@ export class Dispatcher implements PoolListener<Call> {
 
   #failCall(call: Call, failure: pb.Failure): void {
     this.#finishCall(call);
-    this.#queue.delete(call);
     const message = failure.message ?? "";
     call.reject(
       createWithoutStack(() =>
@@ -290,7 +374,12 @@ export class Dispatcher implements PoolListener<Call> {
     clearTimeout(call.timer);
     call.removeAbortListener?.();
     call.window?.finishWrite(call.sequence);
+    if (!call.connection) call.flow.queue.delete(call);
     this.#pendingBytes -= call.body.length;
+    this.#releasePending();
+  }
+
+  #releasePending(): void {
     if (--this.#pendingCount === 0) this.#onIdle?.();
   }
 }

@@ -12,13 +12,34 @@ export interface RequestKind<Body> {
   fieldNumber: number;
   /** For a write, the number of write_id in the body. */
   writeIdFieldNumber?: number;
+  /** Returns the key whose shard takes the request. */
+  getFirstKey(body: Body): Uint8Array | undefined;
+  /** Returns the operations of a request that may wait for other shards too. */
+  listOperations?(body: Body): { key?: Uint8Array | undefined }[] | undefined;
 }
 
-export const TXN: RequestKind<pb.TxnRequest> = { codec: pb.TxnRequest, fieldNumber: 2, writeIdFieldNumber: 4 };
-export const GET: RequestKind<pb.BatchGetRequest> = { codec: pb.BatchGetRequest, fieldNumber: 3 };
-export const SCAN: RequestKind<pb.ScanRequest> = { codec: pb.ScanRequest, fieldNumber: 4 };
-export const LOAD: RequestKind<pb.LoadRequest> = { codec: pb.LoadRequest, fieldNumber: 5, writeIdFieldNumber: 2 };
-export const DELETE_RANGE: RequestKind<pb.DeleteRangeRequest> = { codec: pb.DeleteRangeRequest, fieldNumber: 180, writeIdFieldNumber: 5 };
+export const TXN: RequestKind<pb.TxnRequest> = {
+  codec: pb.TxnRequest,
+  fieldNumber: 2,
+  writeIdFieldNumber: 4,
+  getFirstKey: ({ mutations }) => mutations?.[0]?.key,
+  listOperations: ({ mutations = [], conditions = [] }) =>
+    mutations.length > 1 || conditions.some(({ key }) => key !== mutations[0]?.key) ? [...mutations, ...conditions] : undefined,
+};
+export const GET: RequestKind<pb.BatchGetRequest> = { codec: pb.BatchGetRequest, fieldNumber: 3, getFirstKey: ({ keys }) => keys?.[0] };
+export const SCAN: RequestKind<pb.ScanRequest> = { codec: pb.ScanRequest, fieldNumber: 4, getFirstKey: ({ start }) => start };
+export const LOAD: RequestKind<pb.LoadRequest> = {
+  codec: pb.LoadRequest,
+  fieldNumber: 5,
+  writeIdFieldNumber: 2,
+  getFirstKey: ({ records, conditionalRecords }) => (records ?? conditionalRecords)?.[0]?.key,
+};
+export const DELETE_RANGE: RequestKind<pb.DeleteRangeRequest> = {
+  codec: pb.DeleteRangeRequest,
+  fieldNumber: 180,
+  writeIdFieldNumber: 5,
+  getFirstKey: ({ start }) => start,
+};
 
 const BATCH_REQUESTS_FIELD = 1;
 const REQUEST_ID_FIELD = 1;
@@ -40,11 +61,17 @@ export function encodeBody<Body>(kind: RequestKind<Body>, body: Body): Uint8Arra
   return encoded;
 }
 
+/** Returns the fields of a splitkv.v1.Request whose sender keeps routes, and has another node to try. */
+export function encodeRouting(generation: bigint): Uint8Array {
+  return pb.Request.encode({ generation, viaGateway: true }).finish();
+}
+
 /** Appends one attempt to the splitkv.v1.RequestBatch in `batch`. */
 export function appendAttempt(
   batch: BinaryWriter,
   id: number,
   { kind, body }: EncodedRequest,
+  routing: Uint8Array,
   remainingMs: number,
   writeId: pb.WriteID | undefined,
 ): void {
@@ -53,5 +80,5 @@ export function appendAttempt(
   batch.tag(kind.fieldNumber, WireType.LengthDelimited).fork().raw(body);
   if (writeId && kind.writeIdFieldNumber)
     pb.WriteID.encode(writeId, batch.tag(kind.writeIdFieldNumber, WireType.LengthDelimited).fork()).join();
-  batch.join().tag(REQUEST_REMAINING_MS_FIELD, WireType.Varint).uint32(remainingMs).join();
+  batch.join().raw(routing).tag(REQUEST_REMAINING_MS_FIELD, WireType.Varint).uint32(remainingMs).join();
 }

@@ -7,6 +7,7 @@ export const KV_STREAM_METHOD = "/splitkv.v1.KV/Stream";
 export const WATCH_MANY_METHOD = "/splitkv.v1.Watch/WatchMany";
 export const CLUSTER_ID_HEADER = "splitkv-cluster-id";
 export const NODE_ID_HEADER = "splitkv-node-id";
+export const RELEASE_HEADER = "splitkv-release";
 export const MAX_MESSAGE_BYTES = 32 << 20;
 
 export const EMPTY_BYTES = Buffer.alloc(0);

@@ -1,6 +1,6 @@
 /** Reads that may take several responses. A leader keeps a partition's snapshot between them, but can lose it. */
-import { newArgumentError } from "./arguments.js";
-import type { Dispatcher } from "./dispatcher.js";
+import { checkTimeout, newArgumentError } from "./arguments.js";
+import type { Dispatcher, Execute } from "./dispatcher.js";
 import { GET, SCAN } from "./encoding.js";
 import { RejectedError } from "./errors.js";
 import type * as pb from "./protocol.js";
@@ -24,17 +24,17 @@ async function restartIfSnapshotLost<Result>(read: () => Promise<Result>): Promi
   }
 }
 
-async function readPartition(dispatcher: Dispatcher, keys: Buffer[], options: CallOptions): Promise<pb.Record[]> {
+async function readPartition(execute: Execute, keys: Buffer[], getOptions: () => CallOptions): Promise<pb.Record[]> {
   let records: pb.Record[] = [];
   for (let snapshotId: bigint | undefined; records.length < keys.length;) {
-    const response = await dispatcher.execute(GET, { keys: keys.slice(records.length), snapshotId }, options);
+    const response = await execute(GET, { keys: keys.slice(records.length), snapshotId }, getOptions());
     records = records.concat(response.records ?? []);
     snapshotId = response.snapshotId;
   }
   return records;
 }
 
-/** Sends a request for each partition, which needs no routes and reads all shards at once. */
+/** Sends a request for each partition, which reads all shards at once. */
 export async function readKeys(dispatcher: Dispatcher, keys: Buffer[], options: CallOptions): Promise<(StoredRecord | undefined)[]> {
   if (keys.length > MAX_BATCH_KEYS) throw newArgumentError("keys.length", keys.length, `at most ${MAX_BATCH_KEYS}`);
   const partitions = new Map<string, { key: Buffer; index: number }[]>();
@@ -45,26 +45,33 @@ export async function readKeys(dispatcher: Dispatcher, keys: Buffer[], options: 
     partitions.set(partition, entries);
   }
   const records = Array.from<StoredRecord | undefined>({ length: keys.length });
-  const reads = [...partitions.values()].map(async (entries) => {
+  const { timeoutMs = dispatcher.timeoutMs, signal } = options;
+  const deadline = performance.now() + checkTimeout(timeoutMs);
+  const getOptions = (): CallOptions => {
+    const remainingMs = Math.min(Math.ceil(deadline - performance.now()), timeoutMs);
+    if (remainingMs < 1) throw new RejectedError("unavailable", `timed out after ${timeoutMs} ms`);
+    return { timeoutMs: remainingMs, signal };
+  };
+  const readEntries = async (execute: Execute, entries: { key: Buffer; index: number }[]): Promise<void> => {
     entries.sort((a, b) => Buffer.compare(a.key, b.key));
     const sortedKeys = entries.map(({ key }) => key);
-    const found = await restartIfSnapshotLost(() => readPartition(dispatcher, sortedKeys, options));
+    const found = await restartIfSnapshotLost(() => readPartition(execute, sortedKeys, getOptions));
     for (const [position, { index }] of entries.entries()) records[index] = convertOptionalRecord(found[position]);
-  });
-  await Promise.all(reads);
+  };
+  await dispatcher.executeParts((execute) => Promise.all([...partitions.values()].map((entries) => readEntries(execute, entries))));
   return records;
 }
 
 /** Reads a page and, while it ends inside a partition, the next ones, so that the snapshot does not wait for a slow consumer. */
 async function readPages(
-  dispatcher: Dispatcher,
+  execute: Execute,
   first: pb.ScanRequest,
   options: CallOptions,
 ): Promise<{ pages: pb.Record[][]; next: pb.ScanRequest }> {
   const pages: pb.Record[][] = [];
   let next = first;
   do {
-    const response = await dispatcher.execute(SCAN, next, options);
+    const response = await execute(SCAN, next, options);
     pages.push(response.records ?? []);
     next = { ...first, start: response.nextStart, cursor: response.cursor };
   } while (next.cursor?.length && pages.length < MAX_JOINED_PAGES);
@@ -78,9 +85,11 @@ export async function* scanRecords(
 ): AsyncGenerator<StoredRecord, void, undefined> {
   let request: pb.ScanRequest = { ...first, pinSnapshot: true };
   do {
-    const read = readPages.bind(undefined, dispatcher, request, options);
-    // With a cursor, the partition's first records have been yielded already.
-    const { pages, next } = await (request.cursor?.length ? read() : restartIfSnapshotLost(read));
+    const { pages, next } = await dispatcher.executeParts((execute) => {
+      const read = readPages.bind(undefined, execute, request, options);
+      // With a cursor, the partition's first records have been yielded already.
+      return request.cursor?.length ? read() : restartIfSnapshotLost(read);
+    });
     for (const page of pages) {
       for (const record of page) yield convertRecord(record);
     }

@@ -16,6 +16,8 @@ import type { Changes, WatchEvent } from "./types.js";
  */
 const MIN_SILENCE_MS = 5000;
 const MAX_SILENCE_MS = 60_000;
+/** A connection that has received this much of an incomplete message is slow, not silent. */
+const MIN_TRANSFER_BYTES = 16 << 10;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 
@@ -82,11 +84,11 @@ class WatchStream {
     this.#stream.on("end", () => this.#end(status.UNAVAILABLE, "the node has ended the stream"));
   }
 
-  open(request: pb.WatchRequest, queue: UpdateQueue): bigint {
+  open(request: pb.WatchRequest, recoveryEpoch: bigint, queue: UpdateQueue): bigint {
     const watchId = ++this.#lastId;
     this.#queues.set(watchId, queue);
     this.#connection.watchCount++;
-    this.send({ watchId, open: request });
+    this.send({ watchId, open: request, recoveryEpoch });
     return watchId;
   }
 
@@ -123,6 +125,15 @@ function convertEvent({ kind, record = {}, rangeEnd }: pb.WatchEvent): WatchEven
   }
 }
 
+/** Returns undefined after `silenceMs` in which neither an update nor part of a large message has arrived. */
+async function takeUpdate(queue: UpdateQueue, connection: Connection, silenceMs: number): Promise<pb.WatchUpdate | undefined> {
+  for (;;) {
+    const { undecodedByteCount } = connection;
+    const update = await queue.take(silenceMs);
+    if (update || connection.undecodedByteCount - undecodedByteCount < MIN_TRANSFER_BYTES) return update;
+  }
+}
+
 /** Follows a range through any number of nodes, each time from the last cursor that it has yielded. */
 export async function* watchRange(
   pool: ConnectionPool,
@@ -139,11 +150,13 @@ export async function* watchRange(
     if (connection) {
       const stream = WatchStream.get(connection);
       const queue = new UpdateQueue();
-      const watchId = stream.open({ ...first, cursor }, queue);
+      const { recoveryEpoch } = pool;
+      const watchId = stream.open({ ...first, cursor }, recoveryEpoch, queue);
       const removeAbortListener = signal && onAbort(signal, () => queue.push({ errorCode: status.CANCELLED }));
       try {
         let update: pb.WatchUpdate | undefined;
-        while ((update = await queue.take(silenceMs)) && !update.errorCode && isActive()) {
+        while ((update = await takeUpdate(queue, connection, silenceMs)) && !update.errorCode && isActive()) {
+          if (pool.recoveryEpoch !== recoveryEpoch) break; // A recovery may have retired the node.
           const response = pb.WatchResponse.decode(update.response ?? pb.EMPTY_BYTES);
           const nextCursor = copyBytes(response.cursor);
           [cursor, silenceMs, backoffMs] = [nextCursor, MIN_SILENCE_MS, MIN_BACKOFF_MS];
@@ -157,12 +170,18 @@ export async function* watchRange(
         }
         const reason = FINAL_STATUSES.get(update?.errorCode);
         if (reason) throw new RejectedError(reason, update?.errorMessage ?? "");
-        if (!update) silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
+        if (!update) {
+          silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
+          pool.recordUnavailable(connection);
+          pool.recordStall();
+        }
       } finally {
         removeAbortListener?.();
         stream.close(watchId);
       }
     }
+    const refusal = pool.findLastingRefusal();
+    if (refusal && isActive()) throw refusal;
     if (isActive()) await sleep(Math.random() * backoffMs);
   }
 }

@@ -1,32 +1,23 @@
 /** What a write ID needs: a sequence, and a deadline in the cluster's time. */
 import { randomBytes } from "node:crypto";
 
-/**
- * A shard keeps a client ID's results from its watermark on, and at most 65,536 of them. One write
- * that waits for another shard holds the watermark back, so an ID ends after this many later writes.
- */
-const MAX_WINDOW_SPAN = 32_768;
+/** A shard recognizes the IDs of one client by this half. */
+export function createClientHigh(): bigint {
+  return randomBytes(8).readBigUInt64LE() | 1n;
+}
 
 /** The sequences of one client ID. */
 export class SequenceWindow {
+  readonly clientLow = randomBytes(8).readBigUInt64LE();
   #nextSequence = 1;
   #watermark = 1;
   readonly #finishedSequences = new Set<number>();
 
-  constructor(
-    readonly clientHigh: bigint = randomBytes(8).readBigUInt64LE() | 1n,
-    readonly clientLow: bigint = randomBytes(8).readBigUInt64LE(),
-  ) {}
+  constructor(readonly clientHigh: bigint) {}
 
   /** The lowest sequence that may still be retried. */
   get watermark(): number {
     return this.#watermark;
-  }
-
-  /** Returns the window for the next write: this one, or that of a new client ID. */
-  getCurrent(): SequenceWindow {
-    if (this.#nextSequence - this.#watermark < MAX_WINDOW_SPAN) return this;
-    return new SequenceWindow(this.clientHigh, BigInt.asUintN(64, this.clientLow + 1n));
   }
 
   beginWrite(): number {

@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, type TlsOptions } from "../src/index.js";
-import { connect, runCommand, startCluster } from "./cluster.js";
+import { collect, connect, runCommand, startCluster } from "./cluster.js";
 
 test("writes apply once, and a watch sees each, while nodes freeze and die", async (context) => {
   const cluster = await startCluster();
@@ -61,7 +61,7 @@ test("writes apply once, and a watch sees each, while nodes freeze and die", asy
   assert.deepEqual(watched, expected);
 });
 
-test("mutual TLS carries the role, and verifies the node's address", async (context) => {
+test("mutual TLS carries the role, verifies the node's address, and ends a revoked watch", async (context) => {
   const directory = await mkdtemp(join(tmpdir(), "splitkv-certs-"));
   context.after(() => rm(directory, { recursive: true }));
   await runCommand("cert", "--certs-dir", directory, "create-ca");
@@ -89,4 +89,9 @@ test("mutual TLS carries the role, and verifies the node's address", async (cont
   const proxy = createServer((socket) => pipeline(socket, createConnection(port, "127.0.0.1"), socket, () => {})).listen(port, "127.0.0.2");
   context.after(() => proxy.close());
   await assert.rejects(Client.connect({ endpoints: [`127.0.0.2:${port}`], tls: readTls("read-only"), timeoutMs: 1000 }), /cannot connect/);
+
+  const watch = reader.watch({ prefix: "key" }, { signal: AbortSignal.timeout(60_000) });
+  await watch.next();
+  await runCommand("cert", "--certs-dir", directory, "revoke", join(directory, "client.read-only.crt"));
+  await assert.rejects(collect(watch), { name: "RejectedError", reason: "permissionDenied" });
 });

@@ -2,55 +2,11 @@
 import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test, type TestContext } from "node:test";
-import { promisify } from "node:util";
-
-import * as grpc from "@grpc/grpc-js";
 
 import { Client, UnknownOutcomeError } from "../src/index.js";
 import * as pb from "../src/protocol.js";
-import { SequenceWindow } from "../src/write-ids.js";
 import { collect, connect } from "./cluster.js";
-
-type Step = pb.Response | "disconnect" | "ignore";
-const APPLIED: pb.Response = { outcome: pb.Outcome.APPLIED, version: 7n };
-const UNKNOWN: pb.Response = { outcome: pb.Outcome.UNKNOWN, failure: { reason: pb.Failure_Reason.UNAVAILABLE } };
-/** The nodes' clock is an hour ahead of the client's. */
-const getClusterMicros = (): bigint => BigInt(Date.now() + 3_600_000) * 1000n;
-let lastNodeId = 0;
-
-function newRejection(reason: pb.Failure_Reason, failure: pb.Failure = {}): pb.Response {
-  return { outcome: pb.Outcome.REJECTED, failure: { reason, ...failure } };
-}
-
-/** Answers the requests with `steps`, in order. */
-async function startNode(
-  context: TestContext,
-  steps: Step[],
-  { clusterId = "first", isTimeConfirmed = true } = {},
-): Promise<{ endpoints: string[]; requests: pb.Request[] }> {
-  const requests: pb.Request[] = [];
-  const header = new grpc.Metadata();
-  header.set(pb.CLUSTER_ID_HEADER, clusterId);
-  header.set(pb.NODE_ID_HEADER, String(++lastNodeId));
-  const serveStream = (stream: grpc.ServerDuplexStream<pb.RequestBatch, pb.ResponseBatch>): void => {
-    stream.sendMetadata(header);
-    stream.on("data", (batch: pb.RequestBatch) => {
-      const responses: pb.Response[] = [];
-      for (const request of batch.requests ?? []) {
-        const step = request.getRoutes ? APPLIED : (steps[requests.push(request) - 1] ?? "ignore");
-        if (step === "disconnect") stream.emit("error", { code: grpc.status.UNAVAILABLE });
-        else if (step !== "ignore") responses.push({ ...step, id: request.id });
-      }
-      if (stream.writable) stream.write({ responses, clusterTimeMicros: getClusterMicros(), clusterTimeUnconfirmed: !isTimeConfirmed });
-    });
-  };
-  const server = new grpc.Server();
-  const serialize = (batch: pb.ResponseBatch): Buffer => pb.viewBytes(pb.ResponseBatch.encode(batch).finish());
-  server.register(pb.KV_STREAM_METHOD, serveStream, serialize, (bytes) => pb.RequestBatch.decode(bytes), "bidi");
-  const port = await promisify(server.bindAsync.bind(server))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
-  context.after(() => server.forceShutdown());
-  return { endpoints: [`127.0.0.1:${port}`], requests };
-}
+import { APPLIED, getClusterMicros, newRejection, startNode, type Step, UNKNOWN } from "./scripted-node.js";
 
 async function connectToScript(
   context: TestContext,
@@ -200,14 +156,4 @@ test("two endpoints outvote a node of another cluster", async (context) => {
   assert.deepEqual([store.clusterId, foreign.requests], ["first", []]);
   await assert.rejects(Client.connect({ endpoints: [...foreign.endpoints, ...first.endpoints] }), /different clusters/);
   await assert.rejects(Client.connect({ endpoints: foreign.endpoints, clusterId: "first", timeoutMs: 200 }), { reason: "unavailable" });
-});
-
-test("one waiting write does not hold back the watermark of all later ones", () => {
-  const first = new SequenceWindow();
-  const waiting = first.beginWrite();
-  while (first.getCurrent() === first) first.finishWrite(first.beginWrite());
-  assert.equal(first.watermark, waiting);
-  assert.notEqual(first.getCurrent().clientLow, first.clientLow);
-  first.finishWrite(waiting);
-  assert.equal(first.watermark, first.beginWrite());
 });
