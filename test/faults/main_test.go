@@ -21,6 +21,7 @@ var (
 	pauseTrialCount = flag.Int("pause-trials", 0, "trials of each fault and role in TestCutoverPause")
 	pausePartCount  = flag.Int("pause-parts", 2, "children of each split in TestCutoverPause")
 	usesGateways    = flag.Bool("gateways", false, "make the Go clients of every test use gateways")
+	usesTypeScript  = flag.Bool("typescript", false, "add the TypeScript client to the workload of every test")
 	keepsLogs       = flag.Bool("keep-logs", false, "keep the node logs of a run that passes")
 )
 

@@ -62,6 +62,10 @@ func startWorkload(t *testing.T, endpoints []string, history *history) *workload
 		unary = append(unary, pb.NewKVClient(channel))
 	}
 	w.clients = append(w.clients, unary, unary)
+	if *usesTypeScript {
+		kv := startTypeScriptClient(t, endpoints)
+		w.clients = append(w.clients, kv, kv, kv)
+	}
 	for range goClientCount {
 		w.clients = append(w.clients, goClient{connect(t, endpoints)})
 	}
