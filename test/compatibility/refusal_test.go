@@ -78,6 +78,11 @@ func TestJoinRefusesOldNodeAtEitherEnd(t *testing.T) {
 	})
 }
 
+func TestInitRefusesFiveReplicasThroughNodeThatWouldIgnoreThem(t *testing.T) {
+	node := harness.StartNode(t, harness.BuildRelease(t, harness.PreviousRelease))
+	harness.Run(t, "--endpoints", node.Address, "cluster", "init", "--replicas", "5").RequireFailure(t, exitPrecondition, "needs release v0.5.0")
+}
+
 func TestInitRefusesOldFounderUntilItIsUpgraded(t *testing.T) {
 	forEachUnsupportedRelease(t, func(t *testing.T, old, current string) {
 		// Neither node has --join, because a refused join could end it before the command runs.

@@ -191,6 +191,9 @@ func TestTransfersWorkAroundLostShardUntilItsDocumentedRecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, result.Version, uint64(1<<36), "a shard that serves starts the import's epoch, even without a key of its input")
 
+	manifest, err := os.ReadFile(filepath.Join(partial, "manifest.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(manifest), `"format_version": 3`, "v0.4.0 would call the backup corrupt")
 	const refusal = `the backup is partial: it lacks keys [["g", "p")]`
 	replacement := startCluster(t, 1)
 	harness.Run(t, "restore", partial, "--verify-only").RequireFailure(t, exitConflict, refusal)

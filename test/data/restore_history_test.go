@@ -141,3 +141,40 @@ func TestBackupWithoutClusterIDKeepsCheckOfTransactions(t *testing.T) {
 	require.ErrorIs(t, replace(""), backup.ErrUnnamedCluster)
 	require.ErrorContains(t, replace(store.ClusterID()), `"order/1"`)
 }
+
+// lockedShardStore refuses to fence the shard of "seat/b", as a lock whose home is down does.
+type lockedShardStore struct{ *client.Client }
+
+func (s lockedShardStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	if step := request.RestoreStep; step.GetAction() == pb.RestoreStep_ACTION_FENCE && string(step.Fence.Start) == "seat/b" {
+		done(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: client.ReasonOverloaded, LockedPartition: []byte("seat/b")}})
+		return
+	}
+	s.Client.Submit(request, timeout, done)
+}
+
+func TestStuckLockLeavesNoFenceOfPrefixRestore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, "seat/b")
+	store := connect(t, cluster.Endpoints()...)
+	var rejected *client.RejectedError
+	require.ErrorAs(t, replaceSeats(t, lockedShardStore{store}, createBackup(t, cluster), false), &rejected)
+	require.Equal(t, "seat/b", rejected.LockedPartition)
+	loadKeys(t, store, "held", "seat/a")
+}
+
+func TestSupersededPrefixRestoreFailsWhileItsKeysStayFenced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	store, second, directory := connect(t, cluster.Endpoints()...), connect(t, cluster.Endpoints()...), createBackup(t, cluster)
+	err := replaceSeats(t, hookedStore{store, func(step *pb.RestoreStep) {
+		if step.Action == pb.RestoreStep_ACTION_RELEASE {
+			require.Error(t, replaceSeats(t, hookedStore{second, func(step *pb.RestoreStep) {
+				if step.Action == pb.RestoreStep_ACTION_CLEAR {
+					second.Close()
+				}
+			}}, directory, true))
+		}
+	}}, directory, false)
+	require.ErrorIs(t, err, backup.ErrInUse)
+}

@@ -86,7 +86,7 @@ type Budget struct {
 func New(limits Limits) *Budget {
 	getShare := func(percent, maxBytes int64) int64 { return min(limits.MemoryBytes/100*percent, maxBytes) }
 	cacheBytes := cmp.Or(limits.CacheBytes, getShare(8, 640<<20))
-	return &Budget{
+	b := &Budget{
 		Limits:            limits,
 		MemoryTableBytes:  getShare(22, 4<<30),
 		TableIndexBytes:   cmp.Or(limits.TableIndexBytes, getShare(10, math.MaxInt64)),
@@ -108,6 +108,10 @@ func New(limits Limits) *Budget {
 		PaceAllocation:    func(int) {},
 		AllocateBuffer:    func(byteCount int) []byte { return make([]byte, byteCount) },
 	}
+	if limits.TableIndexBytes == 0 { // The default yields to an explicit cache, down to 2 GiB.
+		b.TableIndexBytes = min(b.TableIndexBytes, max(b.GetHeapLimitBytes()-b.getUncachedBytes()-cacheBytes, 2<<30))
+	}
+	return b
 }
 
 // ListPools returns the pools by name.

@@ -22,6 +22,12 @@ func TestTableIndexShareGrowsWithMemory(t *testing.T) {
 	require.InEpsilon(t, 50<<30, New(Limits{MemoryBytes: 500 << 30}).TableIndexBytes, 0.01)
 }
 
+func TestDefaultTableIndexYieldsToExplicitCache(t *testing.T) {
+	require.NoError(t, New(Limits{MemoryBytes: 48 << 30, CacheBytes: 30 << 30}).Validate())
+	require.Error(t, New(Limits{MemoryBytes: 48 << 30, CacheBytes: 30 << 30, TableIndexBytes: 4 << 30}).Validate())
+	require.Error(t, New(Limits{MemoryBytes: 48 << 30, CacheBytes: 32 << 30}).Validate())
+}
+
 func TestConnectionsLeaveDescriptorsForFiles(t *testing.T) {
 	b := New(Limits{MemoryBytes: 1 << 30, OpenFileCount: 8192})
 	for _, replicaCount := range []int{2, 300} {

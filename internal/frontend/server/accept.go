@@ -149,7 +149,7 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 		}, err
 	}
 	if ids.Release(hello.GetRelease()) < ids.Release1 {
-		accepted.getWriteDelay = s.getWriteDelay
+		accepted.getWriteDelay, accepted.retriesFencedRequests = s.getWriteDelay, true
 	}
 	return func() { s.serveFrames(conn, caller) }, err
 }

@@ -72,6 +72,11 @@ func (a *admittedBatch) HasRoom(_ uint64, byteCount int) bool {
 }
 
 func (a *admittedBatch) Respond(response *pb.Response) {
+	if response.Failure.GetReason() == pb.Failure_REASON_RESTORING && a.window.connection.retriesFencedRequests {
+		// A pending write would hold the client's watermark, and so fill the shard's retry table. This reason is final there.
+		response.Failure = response.Failure.CloneVT()
+		response.Failure.Reason = pb.Failure_REASON_RESULTS_MISSING
+	}
 	isDelayed := a.countRefusal(response)
 	if len(response.Routes) == 0 {
 		a.finishRequest(newQueuedResponse(response), isDelayed)

@@ -25,8 +25,10 @@ const (
 type connection struct {
 	// getWriteDelay is nil unless the caller is a Go client that returns no hybrid time. The handshake sets it.
 	getWriteDelay func() time.Duration
-	set           *connectionSet
-	socket        net.Conn
+	// retriesFencedRequests is set for the same callers, which do not know REASON_RESTORING.
+	retriesFencedRequests bool
+	set                   *connectionSet
+	socket                net.Conn
 	// receiving is for incomplete requests, and unsent for responses. Only the client can free those.
 	receiving, unsent clientAccount
 	executing         *budget.Account

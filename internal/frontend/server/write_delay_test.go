@@ -61,20 +61,35 @@ func TestOnlyClientWithoutHybridTimeWaitsForArchivedWrite(t *testing.T) {
 		"old client": {0, hybridTime, true}, "no archive": {0, 0, false}, "new client": {ids.Release1, hybridTime, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			socket, err := net.Dial("tcp", startServer(t, archivedNode{newFakeNode(), variant.hybridTime}, nil).address)
-			require.NoError(t, err)
-			defer socket.Close()
-			conn := rawFrames{socket}
-			_, err = conn.Write(append([]byte("splitkv"), byte(rpc.ProtocolKV)))
-			require.NoError(t, err)
-			require.NoError(t, conn.Send(&peerpb.Hello{WireVersion: 1, MaxClusterVersion: uint32(ids.ClusterVersion2), Release: uint32(variant.release)}))
-			require.NoError(t, conn.Receive(&peerpb.HelloReply{}))
-			requireClock(t, conn)
-
+			conn := dialAsRelease(t, startServer(t, archivedNode{newFakeNode(), variant.hybridTime}, nil).address, variant.release)
 			start := time.Now()
 			require.NoError(t, conn.Send(&pb.RequestBatch{Requests: []*pb.Request{newPut(1, nil)}}))
 			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, receiveResponses(t, conn, 1)[1].Outcome)
 			require.Equal(t, variant.isDelayed, time.Since(start) >= maxWriteDelay)
 		})
 	}
+}
+
+func TestOldClientGetsFinalReasonForFence(t *testing.T) {
+	t.Parallel()
+	for release, expected := range map[ids.Release]pb.Failure_Reason{0: pb.Failure_REASON_RESULTS_MISSING, ids.Release1: pb.Failure_REASON_RESTORING} {
+		node := newFakeNode()
+		node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: (&pb.RestoreFence{}).NewFailure()}
+		conn := dialAsRelease(t, startServer(t, node, nil).address, release)
+		require.NoError(t, conn.Send(&pb.RequestBatch{Requests: []*pb.Request{newPut(1, nil)}}))
+		require.Equal(t, expected, receiveResponses(t, conn, 1)[1].Failure.Reason)
+	}
+}
+
+func dialAsRelease(t *testing.T, address string, release ids.Release) rawFrames {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	conn := rawFrames{socket}
+	_, err = conn.Write(append([]byte("splitkv"), byte(rpc.ProtocolKV)))
+	require.NoError(t, err)
+	require.NoError(t, conn.Send(&peerpb.Hello{WireVersion: 1, MaxClusterVersion: uint32(ids.ClusterVersion2), Release: uint32(release)}))
+	require.NoError(t, conn.Receive(&peerpb.HelloReply{}))
+	requireClock(t, conn)
+	return conn
 }

@@ -12,6 +12,9 @@ import (
 // staleAddressDelay is how long a dial waits for a look-up if an earlier one has succeeded.
 const staleAddressDelay = 100 * time.Millisecond
 
+// nextAddressDelay is that of RFC 8305.
+const nextAddressDelay = 250 * time.Millisecond
+
 // hostResolver keeps slow name servers out of the timeouts of dials. A silent first
 // server delays every look-up by 5 s, so a look-up outlives the dial that began it,
 // and later dials use its result. It is safe for concurrent use.
@@ -49,8 +52,8 @@ func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]string, 
 	return nil, result.Err
 }
 
-// dialTCP tries each IP address of endpoint, with an equal share of the remaining time.
-func (r *hostResolver) dialTCP(ctx context.Context, dialer net.Dialer, endpoint string) (connection net.Conn, err error) {
+// dialTCP connects to any IP address of endpoint.
+func (r *hostResolver) dialTCP(ctx context.Context, dialer net.Dialer, endpoint string) (net.Conn, error) {
 	address, ipAddress := splitEndpoint(endpoint)
 	host, port, err := net.SplitHostPort(address)
 	if err == nil && ipAddress != "" {
@@ -60,13 +63,46 @@ func (r *hostResolver) dialTCP(ctx context.Context, dialer net.Dialer, endpoint 
 		return dialer.DialContext(ctx, "tcp", address)
 	}
 	ipAddresses, err := r.resolveHost(ctx, host)
-	for index, ipAddress := range ipAddresses {
-		if deadline, ok := ctx.Deadline(); ok {
-			dialer.Timeout = time.Until(deadline) / time.Duration(len(ipAddresses)-index)
+	if err != nil {
+		return nil, err
+	}
+	return dialAny(ctx, ipAddresses, func(ctx context.Context, ipAddress string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+	})
+}
+
+// dialAny returns the first connection to one of ipAddresses, which is not empty. It begins
+// each dial after a failure or nextAddressDelay. net.Dialer does so only for its own look-ups.
+func dialAny(ctx context.Context, ipAddresses []string, dial func(context.Context, string) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections, failures, returned := make(chan net.Conn), make(chan error, len(ipAddresses)), make(chan struct{})
+	defer close(returned)
+	for startedCount, failedCount := 0, 0; ; {
+		var nextStart <-chan time.Time
+		if startedCount < len(ipAddresses) {
+			go func(ipAddress string) {
+				connection, err := dial(ctx, ipAddress)
+				if err != nil {
+					failures <- err
+					return
+				}
+				select {
+				case connections <- connection:
+				case <-returned:
+					connection.Close()
+				}
+			}(ipAddresses[startedCount])
+			startedCount, nextStart = startedCount+1, time.After(nextAddressDelay)
 		}
-		if connection, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port)); err == nil {
-			break
+		select {
+		case connection := <-connections:
+			return connection, nil
+		case err := <-failures:
+			if failedCount++; failedCount == len(ipAddresses) {
+				return nil, err
+			}
+		case <-nextStart:
 		}
 	}
-	return connection, err
 }

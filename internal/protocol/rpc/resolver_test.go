@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"context"
+	"io"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,5 +30,31 @@ func TestLookUpThatOutlastsOneDialServesTheNext(t *testing.T) {
 		require.Empty(t, resolveHost("127.0.0.1"))
 		require.Equal(t, []string{"127.0.0.1"}, resolveHost("127.0.0.2"))
 		require.Equal(t, []string{"127.0.0.2"}, resolveHost("127.0.0.2"))
+	})
+}
+
+func TestSilentAddressDelaysDialOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(ctx context.Context, ipAddress string) (net.Conn, error) {
+			switch ipAddress {
+			case "silent":
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case "refusing":
+				return nil, io.EOF
+			}
+			connection, _ := net.Pipe()
+			return connection, nil
+		}
+		start := time.Now()
+		connection, err := dialAny(t.Context(), []string{"silent", "refusing", "listening"}, dial)
+		require.NoError(t, err)
+		require.NoError(t, connection.Close())
+		require.Equal(t, nextAddressDelay, time.Since(start))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = dialAny(ctx, []string{"silent", "refusing"}, dial)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }

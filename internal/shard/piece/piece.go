@@ -46,9 +46,9 @@ type Descriptor struct {
 	RecordCount int         `json:"record_count"`
 	ByteCount   int         `json:"byte_count"`
 	SHA256      string      `json:"sha256"`
-	// IsMissing marks the empty piece of a shard that did not serve. A release without this field finds a wrong digest in the manifest.
+	// IsMissing marks the empty piece of a shard that did not serve.
 	IsMissing bool `json:"missing,omitempty"`
-	// LacksIdempotencyResults is set only in the progress file. A manifest says it with its format version.
+	// LacksIdempotencyResults is set only in the progress file, and in a manifest with a missing piece. Any other says it with its format version.
 	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/cluster/archive"
@@ -20,7 +21,9 @@ const (
 	// formatVersion covers the manifest and the pieces.
 	formatVersion               = 2
 	formatVersionWithoutResults = 1
-	manifestName                = "manifest.json"
+	// formatVersionWithGaps keeps a release that knows no missing piece from calling the backup corrupt.
+	formatVersionWithGaps = 3
+	manifestName          = "manifest.json"
 )
 
 // ErrCorrupt marks a backup that fails verification.
@@ -50,7 +53,8 @@ type Piece = piece.Descriptor
 // HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, may have served a piece,
 // or if a shard still lacked some after the restore of such a backup.
 func (m Manifest) HasAllIdempotencyResults() bool {
-	return m.FormatVersion > formatVersionWithoutResults && (m.IsConsistent || m.HasCheckedResults)
+	return m.FormatVersion > formatVersionWithoutResults && (m.IsConsistent || m.HasCheckedResults) &&
+		!slices.ContainsFunc(m.Pieces, func(piece Piece) bool { return piece.LacksIdempotencyResults })
 }
 
 func (m Manifest) computeDigest() string {
@@ -107,9 +111,9 @@ func decodeManifest(data []byte) (*Manifest, error) {
 	// A field of another type, as a newer format may have, does not stop the decoder.
 	err := json.Unmarshal(data, manifest)
 	switch {
-	case manifest.FormatVersion > formatVersion:
+	case manifest.FormatVersion > formatVersionWithGaps:
 		return nil, fmt.Errorf("backup has format version %d, but this program reads up to version %d",
-			manifest.FormatVersion, formatVersion)
+			manifest.FormatVersion, formatVersionWithGaps)
 	case err == nil && manifest.SHA256 != manifest.computeDigest():
 		err = errors.New("checksum mismatch")
 	case err == nil:

@@ -133,11 +133,19 @@ func (r *Replacement) Run(ctx context.Context, progress *Progress) error {
 	r.fence.RecoveryEpoch = r.recovery.startEpoch
 	err := r.recovery.checkResult(ctx, r.replaceRecords(ctx, progress))
 	if err == nil {
-		_, err = r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
-		err = r.recovery.checkResult(ctx, err)
+		err = r.recovery.checkResult(ctx, r.releaseFences(ctx))
 	}
 	if err != nil && !errors.Is(err, ErrNeedsForce) && !errors.Is(err, ErrInUse) && !errors.Is(err, ErrResumeMismatch) {
 		r.Notify("The prefixes may reject all requests until this command is repeated with --resume.")
+	}
+	return err
+}
+
+// releaseFences fails if a later run has taken the fences over, because the ranges then do not serve yet.
+func (r *Replacement) releaseFences(ctx context.Context) error {
+	status, err := r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
+	if err == nil && slices.ContainsFunc(status.Fences, func(fence *pb.RestoreFence) bool { return fence.RestoreId == r.fence.RestoreId }) {
+		return fmt.Errorf("%w: another command has taken over this restore, and has not finished it", ErrInUse)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
@@ -51,6 +52,9 @@ of the first attempt.`,
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), localcluster.InitTimeout)
 			defer cancel()
+			if err := checkReplicaCountIsKnown(ctx, admin, request.ReplicaCount); err != nil {
+				return err
+			}
 			response, err := admin.InitCluster(ctx, request)
 			if adminclient.IsTransient(err) {
 				return fmt.Errorf("%w; it is safe to run this command again", err)
@@ -73,6 +77,19 @@ of the first attempt.`,
 	layout.addFlags(command)
 	command.Flags().Uint32Var(&replicaCount, "replicas", pb.DefaultReplicaCount, "number of replicas of each shard: 3 or 5")
 	return command
+}
+
+// checkReplicaCountIsKnown refuses a node that would ignore replicaCount.
+func checkReplicaCountIsKnown(ctx context.Context, admin pb.AdminClient, replicaCount uint32) error {
+	if replicaCount <= pb.DefaultReplicaCount {
+		return nil
+	}
+	response, err := admin.GetNode(ctx, &pb.GetNodeRequest{})
+	if err == nil && !ids.DecodeClusterVersion(response.Node.GetMaxClusterVersion()).Allows(ids.FeatureFiveReplicas) {
+		return withExitCode(exitConflict, fmt.Errorf("--replicas %d needs release v0.5.0 or later, but node %s runs an earlier one",
+			replicaCount, response.Node.GetAddress()))
+	}
+	return err
 }
 
 func newAutomationCommand(options *globalOptions, name, summary string, frozen bool) *cobra.Command {

@@ -206,8 +206,8 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse, degradationC
 			cluster.PinnedShardCount, time.Duration(cluster.PinRemainingSeconds+1)*time.Second))
 	}
 	version := fmt.Sprint(ids.DecodeClusterVersion(cluster.ClusterVersion))
-	if cluster.UpgradeBlockedReason != "" {
-		version += "; not raised, because " + cluster.UpgradeBlockedReason
+	if reason := describeBlockedUpgrade(cluster); reason != "" {
+		version += "; not raised, because " + reason
 	}
 	printRow(output, "Version:", version)
 	fmt.Fprintln(output)
@@ -228,6 +228,25 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse, degradationC
 	}
 	printUnhealthyNodes(output, cluster.Nodes)
 	printUnavailable(output, cluster.UnavailableShards)
+}
+
+// describeBlockedUpgrade adds the reason that a leader of the system shard omits, if its own release is the old one.
+func describeBlockedUpgrade(cluster *pb.GetClusterResponse) string {
+	var oldest, newest *pb.Node
+	for _, status := range cluster.Nodes {
+		if node := status.Node; node.State != pb.Node_STATE_REMOVED {
+			if oldest == nil || node.MaxClusterVersion < oldest.MaxClusterVersion {
+				oldest = node
+			}
+			if node.MaxClusterVersion > newest.GetMaxClusterVersion() {
+				newest = node
+			}
+		}
+	}
+	if cluster.UpgradeBlockedReason != "" || oldest.GetMaxClusterVersion() == newest.GetMaxClusterVersion() {
+		return cluster.UpgradeBlockedReason
+	}
+	return fmt.Sprintf("node %d last ran a release that lacks version %d", oldest.GetId(), newest.GetMaxClusterVersion())
 }
 
 func formatShardCounts(cluster *pb.GetClusterResponse) string {

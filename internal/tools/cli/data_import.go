@@ -130,7 +130,7 @@ func explainOmissions(omissions backup.Omissions, settings backup.ImportOptions)
 }
 
 func explainImportError(err error) error {
-	if _, isBadLine := errors.AsType[*recordsort.LineError](err); isBadLine {
+	if _, isBadLine := errors.AsType[*recordsort.LineError](err); isBadLine || errors.Is(err, recordsort.ErrGzip) {
 		return withExitCode(exitUsage, fmt.Errorf("%w (nothing was imported)", err))
 	}
 	if errors.Is(err, recordsort.ErrSpool) {

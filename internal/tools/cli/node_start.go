@@ -84,7 +84,7 @@ leaderships, finishes its requests and exits.`,
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size",
 		"memory for cached rows, versions and blocks (default: 8% of --memory-limit, at most 640MiB)")
 	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size",
-		"memory for the filters and indexes of table files, which are 1% to 2% of the data (default: 10% of --memory-limit)")
+		"memory for the filters and indexes of table files, which are 1% to 2% of the data (default: 10% of --memory-limit, if --cache-size leaves that)")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
 		"cap on the bytes written per second, to model a slow disk")
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a replica drops its part of a split, which aborts if a majority does")

@@ -119,16 +119,19 @@ func describeDrainWait(cluster *pb.GetClusterResponse, node *pb.NodeStatus, shar
 
 // describeMoveObstacle returns a clause that says which nodes keep shard's replica on source, or "".
 func describeMoveObstacle(cluster *pb.GetClusterResponse, source *pb.NodeStatus, shard *pb.Shard) string {
-	hasTarget := shard.IsMoving()
+	hasTarget, deadTarget := shard.IsMoving(), ""
 	for _, other := range cluster.Nodes {
 		if shard.FindReplicaOnNode(ids.NodeID(other.Node.Id)) == nil {
 			hasTarget = hasTarget || (other.Live || other.LivenessUnknown) && other.Node.State == pb.Node_STATE_ACTIVE && !other.Load.GetUnreachable()
+			if !other.Live && !other.LivenessUnknown && other.Node.State == pb.Node_STATE_ACTIVE {
+				deadTarget = fmt.Sprintf("; node %d is not live", other.Node.Id)
+			}
 		} else if !other.Live && !other.LivenessUnknown && other.Node.Id != source.Node.Id {
 			return fmt.Sprintf("; its member on node %d is not live", other.Node.Id)
 		}
 	}
 	if !hasTarget {
-		return "; no live, active and reachable node can take the replica, so start or add one"
+		return "; no live, active and reachable node can take the replica, so start or add one" + deadTarget
 	}
 	return ""
 }

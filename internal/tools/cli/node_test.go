@@ -19,6 +19,15 @@ func newShardOnNodes(nodeIDs ...uint64) *pb.ShardStatus {
 	return &pb.ShardStatus{Route: &pb.Route{Shard: shard}}
 }
 
+func TestStatusNamesOldNodeThatLeadsSystemShard(t *testing.T) {
+	cluster := &pb.GetClusterResponse{Nodes: []*pb.NodeStatus{
+		{Node: &pb.Node{Id: 1, MaxClusterVersion: 4}}, {Node: &pb.Node{Id: 2, MaxClusterVersion: 3}},
+	}}
+	require.Equal(t, "node 2 last ran a release that lacks version 4", describeBlockedUpgrade(cluster))
+	cluster.Nodes[1].Node.State = pb.Node_STATE_REMOVED
+	require.Empty(t, describeBlockedUpgrade(cluster))
+}
+
 func TestDrainOfDeadNodeSaysWhyItWaits(t *testing.T) {
 	cluster := &pb.GetClusterResponse{SystemLeaderNodeId: 1}
 	for id := uint64(1); id <= 4; id++ {
@@ -26,6 +35,7 @@ func TestDrainOfDeadNodeSaysWhyItWaits(t *testing.T) {
 	}
 	shards := []*pb.ShardStatus{newShardOnNodes(1, 2, 3)}
 	require.Contains(t, describeDrainWait(cluster, cluster.Nodes[2], shards), "no live, active and reachable node")
+	require.Contains(t, describeDrainWait(cluster, cluster.Nodes[2], shards), "node 4 is not live")
 	require.Empty(t, describeDrainWait(cluster, cluster.Nodes[3], shards))
 	require.Contains(t, describeDrainWait(cluster, &pb.NodeStatus{Node: cluster.Nodes[3].Node, Live: true, Load: &pb.NodeLoad{UnarchivedLogCount: 1}}, shards),
 		"logs that the archive still lacks: 1")

@@ -142,7 +142,7 @@ func TestTruncatedGzipIsRefused(t *testing.T) {
 	member := compressText(t, formatLine("a", "1"))
 	for length := 1; length < len(member); length++ {
 		_, err := Sort(t.Context(), strings.NewReader(member+member[:length]), Options{})
-		require.Error(t, err, length)
+		require.ErrorIs(t, err, ErrGzip, length)
 	}
 }
 

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 
 	"github.com/klauspost/compress/gzip"
 )
 
 const gzipMagic = "\x1f\x8b"
+
+// ErrGzip marks compressed input that is truncated or damaged.
+var ErrGzip = errors.New("decompress gzip")
 
 // openText returns the decompressed content of source. Unless file is nil, it holds the same bytes.
 func openText(ctx context.Context, source io.Reader, reportProgress func(int, int)) (text io.Reader, file io.ReaderAt, _ error) {
@@ -77,9 +81,17 @@ func (r *gzipReader) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := r.member.Read(buffer)
 	if r.isInMember = !errors.Is(err, io.EOF); r.isInMember && err != nil {
-		return byteCount, fmt.Errorf("decompress gzip: %w", err)
+		return byteCount, wrapGzipError(err)
 	}
 	return byteCount, nil
+}
+
+// wrapGzipError does not blame the data for a failed or canceled read.
+func wrapGzipError(err error) error {
+	if _, isFileError := errors.AsType[*fs.PathError](err); isFileError || errors.Is(err, context.Canceled) {
+		return fmt.Errorf("read the input: %w", err)
+	}
+	return fmt.Errorf("%w: %w", ErrGzip, err)
 }
 
 // startMember returns io.EOF if only padding remains.
@@ -92,10 +104,10 @@ func (r *gzipReader) startMember() error {
 	}
 	_ = r.source.UnreadByte() // It follows a ReadByte.
 	if magic, _ := r.source.Peek(len(gzipMagic)); string(magic) != gzipMagic {
-		return fmt.Errorf("the gzip data has trailing bytes, which start with %q", magic)
+		return fmt.Errorf("%w: the gzip data has trailing bytes, which start with %q", ErrGzip, magic)
 	}
 	if err := r.member.Reset(r.source); err != nil {
-		return fmt.Errorf("decompress gzip: %w", err)
+		return wrapGzipError(err)
 	}
 	r.member.Multistream(false)
 	return nil

@@ -1,0 +1,15 @@
+# LOSS-89: a restore recreated a key that a client had deleted before its load
+
+**Found by** the model tester `tops`. The restore exited with 0.
+
+**Cause.** A deletion leaves no row, and a load sees only presence.
+
+**Options.** A fence would reject clients, but an abandoned restore would leave the whole cluster fenced, and the command itself reads and writes keys. Comparing the shards' counters cannot say which key was written, so one write would end the restore for good. Neither was built.
+
+**Fix.** Before its first record, the restore sets a write guard in each shard's transaction table, which splits, merges and snapshots keep. Every write without a mark notes its key there. The restore's marks start with the guard's ID, and count an absent, noted key as a conflict. A guard refuses nothing, so a leftover is harmless. It needs cluster version 4; below that, the command warns.
+
+**What failed.** My first version missed the fast path for an empty range, which the tester's script did not take. The process test did.
+
+**Cost.** One length test for each written key. Beyond 1,024 ranges in a shard, a guard covers unwritten keys too, which the restore then omits, with exit code 5.
+
+**Tests.** `TestRestoreRecreatesNoKeyThatWasDeletedBeforeItsLoad`, `TestWriteGuardsStayBoundedAndOmitNoWrite`.
