@@ -47,8 +47,8 @@ function getReason(failure: pb.Failure | undefined): RejectionReason {
   return failure?.snapshotLost ? "snapshotLost" : (REASONS.get(failure?.reason) ?? "unavailable");
 }
 
-/** Resolves with a response that is applied or a conflict. */
-export type Execute = <Body>(kind: RequestKind<Body>, request: Body, options: CallOptions) => Promise<pb.Response>;
+/** Resolves with a response that is applied or a conflict. The timeout counts from `start`, a value of performance.now(). */
+export type Execute = <Body>(kind: RequestKind<Body>, request: Body, options: CallOptions, start?: number) => Promise<pb.Response>;
 
 /**
  * The requests that wait for the same shards. Each flow has a client ID, because a shard keeps
@@ -82,13 +82,13 @@ class Call {
   deadlineMicros = 0;
   timer: NodeJS.Timeout | undefined;
   removeAbortListener: (() => void) | undefined;
-  readonly start = performance.now();
 
   constructor(
     readonly kind: RequestKind<never>,
     readonly body: Uint8Array,
     readonly firstKey: string,
     readonly flowIndex: number,
+    readonly start: number,
     readonly timeoutMs: number,
     readonly resolve: (response: pb.Response) => void,
     readonly reject: (error: Error) => void,
@@ -107,8 +107,8 @@ class Call {
 export class Dispatcher implements PoolListener<Call> {
   readonly pool: ConnectionPool<Call>;
   hybridTimeMicros = 0n;
-  readonly timeoutMs: number;
 
+  readonly #timeoutMs: number;
   readonly #clock = new ClusterClock();
   readonly #clientHigh = createClientHigh();
   readonly #shards = new ShardMap<Flow>();
@@ -121,12 +121,12 @@ export class Dispatcher implements PoolListener<Call> {
   #onIdle: (() => void) | undefined;
 
   constructor(options: ClientOptions) {
-    this.timeoutMs = checkTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    this.#timeoutMs = checkTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
     this.pool = new ConnectionPool<Call>(options, this);
   }
 
   connect(): Promise<void> {
-    return this.pool.connect(this.timeoutMs);
+    return this.pool.connect(this.#timeoutMs);
   }
 
   get recoveryEpoch(): bigint {
@@ -207,17 +207,19 @@ export class Dispatcher implements PoolListener<Call> {
     this.#sendQueued();
   }
 
-  readonly #executePart: Execute = (kind, request, { timeoutMs = this.timeoutMs, signal }) => {
+  readonly #executePart: Execute = (kind, request, { timeoutMs = this.#timeoutMs, signal }, start) => {
     const body = encodeBody(kind, request);
     const firstKey = toComparable(kind.getFirstKey(request));
     const operations = kind.listOperations?.(request);
     const flowIndex = operations ? this.#shards.getFlowIndex(firstKey, operations) : 0;
     return new Promise((resolve, reject) => {
       this.#checkAdmission(body.length, signal);
-      const call = new Call(kind, body, firstKey, flowIndex, checkTimeout(timeoutMs), resolve, reject);
+      const call = new Call(kind, body, firstKey, flowIndex, start ?? performance.now(), checkTimeout(timeoutMs), resolve, reject);
+      const remainingMs = start === undefined ? timeoutMs : Math.ceil(call.deadline - performance.now());
+      if (remainingMs < 1) throw new RejectedError("unavailable", `timed out after ${timeoutMs} ms`);
       this.#pendingCount++;
       this.#pendingBytes += body.length;
-      call.timer = setTimeout(this.#expireCall, timeoutMs, call);
+      call.timer = setTimeout(this.#expireCall, remainingMs, call);
       if (signal) call.removeAbortListener = onAbort(signal, () => this.#abortCall(call, "aborted by the signal"));
       this.#enqueueCall(call);
     });

@@ -1,5 +1,5 @@
 /** Reads that may take several responses. A leader keeps a partition's snapshot between them, but can lose it. */
-import { checkTimeout, newArgumentError } from "./arguments.js";
+import { newArgumentError } from "./arguments.js";
 import type { Dispatcher, Execute } from "./dispatcher.js";
 import { GET, SCAN } from "./encoding.js";
 import { RejectedError } from "./errors.js";
@@ -24,10 +24,10 @@ async function restartIfSnapshotLost<Result>(read: () => Promise<Result>): Promi
   }
 }
 
-async function readPartition(execute: Execute, keys: Buffer[], getOptions: () => CallOptions): Promise<pb.Record[]> {
+async function readPartition(execute: Execute, keys: Buffer[], options: CallOptions, start: number): Promise<pb.Record[]> {
   let records: pb.Record[] = [];
   for (let snapshotId: bigint | undefined; records.length < keys.length;) {
-    const response = await execute(GET, { keys: keys.slice(records.length), snapshotId }, getOptions());
+    const response = await execute(GET, { keys: keys.slice(records.length), snapshotId }, options, start);
     records = records.concat(response.records ?? []);
     snapshotId = response.snapshotId;
   }
@@ -45,17 +45,11 @@ export async function readKeys(dispatcher: Dispatcher, keys: Buffer[], options: 
     partitions.set(partition, entries);
   }
   const records = Array.from<StoredRecord | undefined>({ length: keys.length });
-  const { timeoutMs = dispatcher.timeoutMs, signal } = options;
-  const deadline = performance.now() + checkTimeout(timeoutMs);
-  const getOptions = (): CallOptions => {
-    const remainingMs = Math.min(Math.ceil(deadline - performance.now()), timeoutMs);
-    if (remainingMs < 1) throw new RejectedError("unavailable", `timed out after ${timeoutMs} ms`);
-    return { timeoutMs: remainingMs, signal };
-  };
+  const start = performance.now();
   const readEntries = async (execute: Execute, entries: { key: Buffer; index: number }[]): Promise<void> => {
     entries.sort((a, b) => Buffer.compare(a.key, b.key));
     const sortedKeys = entries.map(({ key }) => key);
-    const found = await restartIfSnapshotLost(() => readPartition(execute, sortedKeys, getOptions));
+    const found = await restartIfSnapshotLost(() => readPartition(execute, sortedKeys, options, start));
     for (const [position, { index }] of entries.entries()) records[index] = convertOptionalRecord(found[position]);
   };
   await dispatcher.executeParts((execute) => Promise.all([...partitions.values()].map((entries) => readEntries(execute, entries))));

@@ -155,5 +155,5 @@ test("close waits for all parts of pending calls", async (context) => {
 test("the responses of a batch share one timeout", async (context) => {
   const store = await connectToNodes(context, [await startNode(context, () => sleep(20, { ...APPLIED, records: [{}] }))]);
   const keys = Array.from({ length: 100 }, (_, index) => `p#${index}`);
-  await assert.rejects(store.batchGet(keys, { timeoutMs: 500 }), { name: "RejectedError", message: /timed out/ });
+  await assert.rejects(store.batchGet(keys, { timeoutMs: 500 }), { name: "RejectedError", message: /timed out after 500 ms/ });
 });
