@@ -27,14 +27,14 @@ A first version probed a silent node with the real query. On a slow link the pro
 
 ## Measured
 
-Each is one run of the finder's script, on four cores of a shared machine. "Before" is the finder's figure.
+The finders' scripts ran on four cores of a shared machine, with the first version and then with the last; the first case ran only with the first. "Before" is the finder's figure.
 
 | Case | Before | After |
 |---|---|---|
 | A new watch beside 1,000 old cursors | 11 to 52 s | under 0.5 s, and all were refused |
-| A new watch beside 200 that resume at 60,000 puts/s | up to 38 s behind | 100 ms |
-| Another shard's events beside 10,000 starts | 3.4 and 4.0 s late | 304 ms, as its writes |
-| A start beside 100 locked sections | 25 s to over 40 s | 11 ms |
-| 128 shards over 100 Mbit/s | never done, and gets failed | 14 s and 167 MB; gets up to 609 ms, none failed |
+| A new watch beside 200 that resume at 60,000 puts/s | up to 38 s behind | 100 ms, twice |
+| Another shard's events beside 10,000 starts | 3.4 and 4.0 s late | 304 and 117 ms, no more than its writes |
+| A start beside 100 locked sections | 25 s to over 40 s | 11 and 141 ms |
+| 128 shards over 100 Mbit/s | never done, and gets failed | 14 s and 167 MB; gets up to 609 and 477 ms, none failed |
 
 Tests: `internal/node/watch/hub_test.go`, `TestStartsThatWaitForLockDelayNoOtherWatch` and `TestUnservableCursorsAreRefusedAndDelayNoOtherWatch`.
