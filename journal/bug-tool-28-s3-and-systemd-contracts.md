@@ -10,7 +10,7 @@ The model tester `contracts` found these. A model checked the first eight agains
 | `AWS_EC2_METADATA_DISABLED` also turned off web identities and containers | It no longer does |
 | The library substitutes the dual-stack host | Not if `AWS_ENDPOINT_URL` names another. It still derives the host from the region |
 | Directory buckets list in no order | Their listings are read whole, and sorted |
-| A profile's `role_arn` and `region`, and `AWS_CA_BUNDLE`, are ignored | Unchanged, and the manual says so. A refusal would stop archives that work through the machine's role |
+| A profile's `role_arn` and `region`, and `AWS_CA_BUNDLE`, are ignored | Unchanged, and the manual says so. A refusal would stop archives that work through the machine's role. `TestKnownBugRoleOfProfileIsIgnored` shows it |
 | A piece has at most 156 GiB | Unchanged, and the manual says so. Shards split at 50 GiB by default |
 | A hung mount shows no error | [It does](bug-hang-62-slow-archive-store.md) |
 | `ProtectSystem=strict` forbids a backup directory | The unit allows `/backups` |

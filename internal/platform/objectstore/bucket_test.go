@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -19,6 +21,8 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -254,4 +258,16 @@ func TestFailedRefreshKeepsCredentialsOfRoleUntilTheyExpire(t *testing.T) {
 		_, err := chain.Retrieve()
 		require.ErrorIs(t, err, role.err)
 	})
+}
+
+func TestKnownBugRoleOfProfileIsIgnored(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_ACCESS_KEY", "")
+	file := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(file, []byte("[backup]\nrole_arn = arn:aws:iam::1:role/backup\ncredential_source = Ec2InstanceMetadata\n"), 0o600))
+	chain := &credentialChain{
+		file: &credentials.FileAWSCredentials{Filename: file, Profile: "backup"}, role: &fakeProvider{value: credentials.Value{AccessKeyID: "machine"}},
+	}
+	value, err := chain.Retrieve()
+	knownbugs.ExpectFailure(t, "TOOL-28", err == nil && value.AccessKeyID == "machine", fmt.Sprintf("requests use the key %q", value.AccessKeyID))
 }
