@@ -25,8 +25,8 @@ const (
 
 var outputBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, outputBytes+outputBytes/8)) }}
 
-// Encoder writes the bytes that an sstable.Writer would, which a test holds it to, for under half of the CPU.
-// It knows only distinct keys, and builds each data block in its output buffer. See journal/sorted-import.md.
+// Encoder writes the bytes that an sstable.Writer would, which a test holds it to, for under half of the CPU. Only
+// long separators get larger index blocks. It knows only distinct keys, and builds each data block in its output buffer. See journal/sorted-import.md.
 type Encoder struct {
 	options     sstable.WriterOptions
 	output      io.Writer

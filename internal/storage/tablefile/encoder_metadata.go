@@ -11,10 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 // estimatedHandleBytes is what Pebble assumes of an index entry's value.
 const estimatedHandleBytes = 2 * binary.MaxVarintLen64
+
+// From longSeparatorBytes on, an index block exceeds its limit. The top level would otherwise
+// approach the size of the whole index, and a compaction or a scan holds that of each table of level 0.
+const longSeparatorBytes = 512
 
 // indexBuilder holds a table's index blocks, which follow its filter.
 type indexBuilder struct {
@@ -29,8 +35,10 @@ type indexBlock struct {
 }
 
 func (b *indexBuilder) addBlock(separator sstable.InternalKey, handle block.Handle, properties string) error {
-	if isBlockFull(&b.limit, b.last.EstimatedSize(), true, len(separator.UserKey), estimatedHandleBytes) {
-		b.finishBlock()
+	if blockBytes := b.last.EstimatedSize(); isBlockFull(&b.limit, blockBytes, true, len(separator.UserKey), estimatedHandleBytes) {
+		if keyBytes := len(b.last.CurUserKey()); keyBytes < longSeparatorBytes || tableindex.CanEndPage(blockBytes, keyBytes) {
+			b.finishBlock()
+		}
 	}
 	return b.last.Add(separator, append(appendHandle(make([]byte, 0, estimatedHandleBytes), handle), properties...))
 }

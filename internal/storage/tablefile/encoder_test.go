@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 func FuzzEncoderMatchesPebble(f *testing.F) {
@@ -56,6 +57,18 @@ func FuzzEncoderMatchesPebble(f *testing.F) {
 		offset := keys.CountSharedBytes(expected.Data, actual.Bytes())
 		require.True(t, bytes.Equal(expected.Data, actual.Bytes()), "offset %d has %.60q; expected %.60q", offset, actual.Bytes()[offset:], expected.Data[offset:])
 	})
+}
+
+func TestTopLevelIndexOfLongKeysIsSmall(t *testing.T) {
+	var file bytes.Buffer
+	encoder := NewEncoder(&file, NewFactory(nil).GetWriterOptions(false))
+	for index := range 1000 {
+		require.NoError(t, encoder.AddRow(fmt.Appendf(nil, "%04000d", index), []byte("value")))
+	}
+	require.NoError(t, encoder.Finish())
+	_, topLevel, err := tableindex.DecodeFooter(file.Bytes())
+	require.NoError(t, err)
+	require.Less(t, int(topLevel.Length), file.Len()/25)
 }
 
 func TestEncoderRefusesKeysOutOfOrder(t *testing.T) {

@@ -13,13 +13,16 @@ import (
 const (
 	// indexPageBytes of an index block make a page. Earlier releases wrote blocks of 256 KiB.
 	indexPageBytes = 4 << 10
-	// The directory repeats each page's last separator. After one of over maxShortSeparatorBytes,
-	// a page therefore continues, across index blocks, until it is minPageGain times as large.
-	maxShortSeparatorBytes = indexPageBytes / minPageGain
-	minPageGain            = 16
 	// indexPageMinUseCount does not depend on the size of a page, since the cost of its miss grows with that too.
 	indexPageMinUseCount = 2
 )
+
+// CanEndPage reports whether byteCount of index entries may end with a separator of separatorBytes,
+// which the level above repeats. After a long one, a page continues, across index blocks if necessary.
+func CanEndPage(byteCount, separatorBytes int) bool {
+	const minSizeRatio = 16
+	return minSizeRatio*separatorBytes <= max(byteCount, indexPageBytes)
+}
 
 // pagedBlockIndex is a table's block index.
 type pagedBlockIndex struct {
@@ -163,8 +166,7 @@ func (x *pagedBlockIndex) readPages(reader *blockReader, topHandle block.Handle,
 				extent.byteCount = uint32(handle.Length)
 			}
 			x.extents, pageBytes = append(x.extents, extent), pageBytes+len(stored)
-			separatorBytes, isLast := len(builder.lastSeparator), len(rest) == 0 && blockNumber == len(handles)-1
-			if isLast || separatorBytes <= maxShortSeparatorBytes || pageBytes >= minPageGain*separatorBytes {
+			if isLast := len(rest) == 0 && blockNumber == len(handles)-1; isLast || CanEndPage(pageBytes, len(builder.lastSeparator)) {
 				directory.add(builder.lastSeparator, block.Handle{})
 				contents, x.extentEnds = append(contents, new(builder.finish())), append(x.extentEnds, uint32(len(x.extents)))
 				builder, pageBytes = blockIndexBuilder{}, 0
