@@ -20,6 +20,7 @@ func TestDeletedSpanReturnsItsSpace(t *testing.T) {
 	for name, span := range map[string]keys.Span{
 		"whole tables":    {Start: []byte("d100"), End: []byte("d250")},
 		"part of a table": {Start: []byte("d100"), End: []byte("d150")},
+		"level 0":         {Start: []byte("d150x"), End: []byte("d150y")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runtime, disk := env.NewSystem(), &boundedFS{FS: vfs.NewMem()}
@@ -42,7 +43,14 @@ func TestDeletedSpanReturnsItsSpace(t *testing.T) {
 				}
 				flushEffects(t, store, rows, 1+table)
 			}
-			require.NoError(t, store.Apply(storage.AppendSpanDeletion(nil, span), storage.Mark{Index: 11}))
+			if name == "level 0" { // These rows lie within the bounds of an older table.
+				var rows []byte
+				for row := range 100 {
+					rows = storage.AppendEffect(rows, fmt.Appendf(nil, "d150x%02d", row), make([]byte, rowBytes), nil)
+				}
+				flushEffects(t, store, rows, 11)
+			}
+			require.NoError(t, store.Apply(storage.AppendSpanDeletion(nil, span), storage.Mark{Index: 12}))
 			disk.maxBytes = int64(liveCount*rowBytes + slackBytes)
 			for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 				snapshot, err := store.Snapshot()

@@ -59,6 +59,7 @@ func (s *Store) CollectGarbage(flush func()) {
 			if !mayHaveGarbage {
 				return backlogErr
 			}
+			s.sampleStoredRows()
 			return errors.Join(backlogErr, s.collectDeletedSpans(flush), s.collectScannedGarbage(flush), s.collectGarbage(flush))
 		})
 		s.coalesceSmallTables(func(coalesceErr error) {

@@ -44,6 +44,22 @@ func (s *scenario) executeUnrecorded(request *pb.Request) {
 	s.Equal(pb.Outcome_OUTCOME_APPLIED, response.Outcome, "%v", response)
 }
 
+func TestExhaustedFollowerTakesDeletionsWithIdempotencyKeys(t *testing.T) {
+	pointDelete := newDelete(rangeKeyPrefix + "seat")
+	pointDelete.Txn.IdempotencyKey = []byte("release")
+	runScenarios(t, map[string]*pb.Request{"key": pointDelete, "range": newRangeDelete("release")}, func(s *scenario, request *pb.Request) {
+		s.executeUnrecorded(NewPut(rangeKeyPrefix+"seat", "sold"))
+		s.RunFor(time.Second)
+		release := s.follower.FillDisk(exhaustedDiskBytes)
+		s.RunFor(2 * time.Second)
+		s.executeUnrecorded(request.CloneVT())
+		s.RunFor(time.Second)
+		getLastEntry := func(m *Machine) ids.EntryID { return s.openLogCopy(m).Group(ids.ShardID(s.parentID)).LastEntry() }
+		release()
+		s.Equal(getLastEntry(s.leader), getLastEntry(s.follower))
+	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion3 })
+}
+
 func TestFullDisksSweepAndDeleteAfterARestart(t *testing.T) {
 	runScenarios(t, map[string]int64{"full": fullDiskBytes, "exhausted": exhaustedDiskBytes}, func(s *scenario, freeBytes int64) {
 		const holdCount = 40

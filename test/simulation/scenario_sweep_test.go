@@ -61,3 +61,22 @@ func TestNewLeaderKeepsTheWaitForASweepAndContinuesIt(t *testing.T) {
 	s.RunFor(sweepInterval / 4)
 	s.Equal(liveRowCount, s.countRows())
 }
+
+func TestRowsFromBeforeASplitOrRestartStartASweep(t *testing.T) {
+	runScenarios(t, nameVariants("split", "restart"), func(s *scenario, event string) {
+		const rowCount = 16
+		for index := range rowCount {
+			s.executeOnce(s.leader, newPutIfAbsent(fmt.Sprint("zone", index, "#seat"), strings.Repeat("v", 256<<10), 30*time.Second))
+		}
+		s.RunFor(15 * time.Second)
+		if event == "split" {
+			s.parentID = s.completeSplit().RightId
+		} else {
+			s.rebootAll()
+			s.startAll()
+		}
+		liveRowCount := s.countRows() - rowCount
+		s.RunFor(time.Minute)
+		s.Equal(liveRowCount, s.countRows())
+	}, withNodeOptions(func(options *node.Options) { options.Config.SweepInterval = time.Hour }))
+}

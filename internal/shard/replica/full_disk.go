@@ -127,7 +127,9 @@ func (g *group) hasDiskSpaceFor(message *raftpb.Message) bool {
 	if hasSpace := freeBytes >= shared.GetReserveBytes(AppendReserveShare); hasSpace || freeBytes < shared.GetReserveBytes(ReclaimReserveShare) {
 		return hasSpace
 	}
-	if g.replica.shardID == ids.SystemShard || !slices.ContainsFunc(message.Entries, addsRows) ||
+	mayStoreResults := freeBytes >= shared.GetReserveBytes(deletionReserveShare)
+	if g.replica.shardID == ids.SystemShard ||
+		!slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return addsRows(entry, mayStoreResults) }) ||
 		slices.ContainsFunc(message.Entries, g.conflictsWithLog) {
 		return true
 	}
@@ -144,11 +146,23 @@ func (g *group) conflictsWithLog(entry *raftpb.Entry) bool {
 }
 
 // addsRows is false for an entry that is not a kv.Entry: an empty one, or a change of members.
-func addsRows(entry *raftpb.Entry) (hasRow bool) {
+// With mayStoreResults, the idempotency rows of an entry that deletes do not count.
+func addsRows(entry *raftpb.Entry, mayStoreResults bool) bool {
+	var hasRecord, hasResult, hasDeletion bool
 	if decoded, err := kv.DecodeEntry(entry.Data); err == nil && entry.GetType() == raftpb.EntryNormal {
+		results := keys.Range{}.IdempotencySpan()
 		_ = decoded.ApplyEffects(func(effects []byte) error { // the applier reports malformed effects
-			return storage.RangeEffects(effects, func(_, value []byte) { hasRow = hasRow || value != nil }, func(keys.Span) {})
+			return storage.RangeEffects(effects, func(key, value []byte) {
+				switch {
+				case value == nil:
+					hasDeletion = true
+				case results.Contains(key):
+					hasResult = true
+				default:
+					hasRecord = true
+				}
+			}, func(keys.Span) { hasDeletion = true })
 		})
 	}
-	return hasRow
+	return hasRecord || hasResult && (!hasDeletion || !mayStoreResults)
 }

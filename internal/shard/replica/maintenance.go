@@ -22,6 +22,9 @@ func (r *Replica) Maintain() {
 			r.applier.queue.Post(r.applier.flush)
 		}
 		r.applier.queue.Post(r.applier.flushExpiredResults)
+		if !r.applier.isPending() { // Otherwise the inherited rows are not in the files yet.
+			r.expiredRows.coverStoredRows(r.applied.store, r.applied.LatestExpiry != 0)
+		}
 		r.expiredRows.update(r.applied.store, r.shared.Runtime.Now())
 		r.sweepSchedule.update(r.shared.Runtime, r.shared.Config.SweepInterval, r.applied.store.DiskBytes(), r.leader != nil)
 		r.applied.store.CollectGarbage(func() { r.applier.queue.Post(r.applier.flush) })

@@ -9,7 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-// The forecast does not survive a restart or a split, so sweeps also recur at an average of sweepBytesPerSecond.
+// The forecast is only a sample, so sweeps also recur at an average of sweepBytesPerSecond.
 const sweepBytesPerSecond = 1 << 20
 
 // sweepSchedule is the state of the sweeps of a whole shard. Followers copy the leader's, so that a new leader continues it.

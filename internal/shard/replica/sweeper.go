@@ -36,11 +36,21 @@ type expiredRows struct {
 	forecast kv.ExpiryForecast
 	// Of byteCount, recentBytes expired within the last MaintenanceInterval.
 	byteCount, recentBytes int64
+	// sampledStore is the latest store whose earlier rows were asked for.
+	sampledStore *storage.Store
+}
+
+// coverStoredRows adds the rows that the store had before this replica applied any, as after a restart, a split, a merge or a snapshot.
+func (e *expiredRows) coverStoredRows(store *storage.Store, hasExpiries bool) {
+	if store != e.sampledStore && hasExpiries {
+		store.RequestStoredSamples()
+	}
+	e.sampledStore = store
 }
 
 func (e *expiredRows) update(store *storage.Store, now ids.Timestamp) {
 	for _, sample := range store.TakeSamples() {
-		e.forecast.Add(sample, storage.BytesPerSample, now)
+		e.forecast.Add(sample.Value, sample.ByteCount, now)
 	}
 	e.recentBytes = e.forecast.TakeExpired(now)
 	e.byteCount = min(e.byteCount+e.recentBytes, store.DiskBytes())

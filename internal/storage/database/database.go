@@ -68,6 +68,8 @@ type DB struct {
 	lastIndex    sharedIndex
 	// droppedTableCount counts the inputs of the compactions of deleteOnlyReason that have begun.
 	droppedTableCount atomic.Int64
+	// levelZeroHiddenBytes is the size of the spans that each table of level 0 deletes. Only CompactDeletedSpans uses it.
+	levelZeroHiddenBytes map[pebble.TableNum]int64
 
 	mu          sync.Mutex
 	ingestCount uint64 // ingestions begun

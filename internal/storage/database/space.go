@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
@@ -94,24 +95,6 @@ func (d *DB) CompactSpan(ctx context.Context, span keys.Span) error {
 	return err
 }
 
-// CompactDeletedSpans compacts the range of each table whose range tombstones hide a tenth of that range,
-// the share from which Pebble rewrites a table of the last level. The caller must keep d open.
-func (d *DB) CompactDeletedSpans(ctx context.Context) error {
-	minBytes := max(d.Compactions.GetSurgeBytes(), compaction.MinGarbageBytes)
-	if int64(d.pebble.Metrics().Table.Garbage.RangeDeletionsBytesEstimate) < minBytes {
-		return nil
-	}
-	levels, err := d.pebble.SSTables()
-	getTableBytes := d.NewOverlapEstimator()
-	for _, table := range slices.Concat(levels...) {
-		span, hiddenBytes := keys.Span{Start: table.Smallest.UserKey, End: table.Largest.UserKey}, int64(table.TableStats.RangeDeletionsBytesEstimate)
-		if err == nil && hiddenBytes > 0 && 10*hiddenBytes >= getTableBytes(span) && !span.IsEmpty() {
-			err = d.CompactSpan(ctx, span)
-		}
-	}
-	return err
-}
-
 // NewOverlapEstimator returns a function that sums the sizes of the tables that overlap a span. The caller must keep d open.
 func (d *DB) NewOverlapEstimator() func(keys.Span) int64 {
 	listTables := sync.OnceValue(func() []pebble.SSTableInfo {
@@ -171,6 +154,10 @@ func (d *DB) ListBaseSpans() (spans []keys.Span, err error) {
 	return spans, err
 }
 
+func (d *DB) openTable(table pebble.SSTableInfo) (vfs.File, error) {
+	return d.FS.Open(d.FS.PathJoin(d.directory, table.BackingSSTNum.String()+".sst"))
+}
+
 // SampleRows visits the rows at sampleCount evenly spaced bytes of the tables, whether or not
 // newer rows hide them. Each stands for byteCount. It blocks on I/O, and the caller must keep d open.
 func (d *DB) SampleRows(sampleCount int, visit func(key, value []byte, byteCount int64)) error {
@@ -192,7 +179,7 @@ func (d *DB) SampleRows(sampleCount int, visit func(key, value []byte, byteCount
 		if tableStart += table.Size; positions == nil {
 			continue
 		}
-		file, err := d.FS.Open(d.FS.PathJoin(d.directory, table.BackingSSTNum.String()+".sst"))
+		file, err := d.openTable(table)
 		if err == nil {
 			err = tableindex.SampleRows(file, table, positions, func(key, value []byte) {
 				if tablefile.RowSpan.Contains(key) {

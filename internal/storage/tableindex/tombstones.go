@@ -3,12 +3,14 @@ package tableindex
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // tombstone hides the rows of [start, end) in all older tables, and those of its own table with a lower sequence number.
@@ -66,3 +68,27 @@ func (x *Index) clipInterval(tables []*table, start, end []byte) (visible []*tab
 }
 
 func getLowerKey(a, b []byte) []byte { return slices.MinFunc([][]byte{a, b}, bytes.Compare) }
+
+// VisitTombstones passes visit the range tombstones in the live part of the table in file, which it takes over.
+func VisitTombstones(file vfs.File, info pebble.SSTableInfo, visit func(start, end []byte)) error {
+	defer file.Close() // it was only read
+	readable, err := sstable.NewSimpleReadable(sharedFile{file})
+	if err == nil {
+		_, _, err = readFooter(file, readable.Size())
+	}
+	if err != nil {
+		return err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return err
+	}
+	list, err := readTombstones(reader)
+	for _, t := range list {
+		start, end := slices.MaxFunc([][]byte{t.start, info.Smallest.UserKey}, bytes.Compare), getLowerKey(t.end, getEndKey(info))
+		if bytes.Compare(start, end) < 0 {
+			visit(start, end)
+		}
+	}
+	return errors.Join(err, reader.Close())
+}
