@@ -18,6 +18,10 @@ import (
 // It needs no space, and Pebble starts it without asking the scheduler, even a paused one.
 const deleteOnlyReason = "delete-only"
 
+// compactionIndexBlockBytes hold three of the longest keys. With one, a table's top-level
+// index is as large as its data, and Pebble's writer has three copies of it in memory.
+const compactionIndexBlockBytes = 12 << 10
+
 func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 	options := tablefile.NewPebbleOptions()
 	options.FS = tablefile.BufferedFS{FS: &tablefile.CheckedFS{FS: d.FS, OnReadError: d.handleReadError}}
@@ -25,7 +29,7 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{d.Shared, d.directory}
 	for level := range options.Levels {
-		options.Levels[level].Compression = d.chooseCompactionCompression
+		options.Levels[level].Compression, options.Levels[level].IndexBlockSize = d.chooseCompactionCompression, compactionIndexBlockBytes
 	}
 	d.Compactions.Configure(options)
 	options.EventListener = &pebble.EventListener{
