@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // loseAllThatOtherKnows stops other, moves every replica to three new machines, and powers the two remaining founders off.
@@ -69,4 +71,15 @@ func TestRecoveryThroughRemovedNodeIsRefused(t *testing.T) {
 		s.other.Start()
 		s.requireRefusedRecovery(s.other, newRecoveryOfAll(), codes.FailedPrecondition, "has been removed from the cluster")
 	})
+}
+
+// See journal/bug-loss-59-stale-coordinator.md.
+func TestKnownBugStaleNodeThatNoLiveNodeReachesRecoversHealthyShards(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	s.loseAllThatOtherKnows()
+	s.Network.Isolate(s.other)
+	s.other.Start()
+	report, err := RecoveryNetwork{Coordinator: s.other}.RecoverShards(newRecoveryOfAll())
+	knownbugs.ExpectFailure(t, "LOSS-59", len(report.GetShards()) > 0, fmt.Sprintf("%d healthy shards were rebuilt, with error %v", len(report.GetShards()), err))
 }
