@@ -16,6 +16,8 @@ const MAX_BATCH_BYTES = 256 << 10;
 /** The routes of this many shards name the other nodes that a client may dial. */
 const DISCOVERY_ROUTE_COUNT = 32;
 const ROUTE_QUERY_ID = 1;
+/** An answer may wait behind the updates of watches for this many checks. Later, they only hide a stream that has stopped. */
+const MAX_QUEUED_CHECKS = 20;
 /** These exceed what HTTP/2 and TLS add to a message. */
 const MESSAGE_OVERHEAD_BYTES = 64;
 const MESSAGE_OVERHEAD_FACTOR = 1.01;
@@ -55,7 +57,9 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   watchCount = 0;
 
   readonly #sockets = new SocketObserver();
+  #checksSinceBatch = 0;
   #checkedByteCount = 0;
+  #checkedUndecodedByteCount = 0;
   #decodedByteCount = 0;
   /** Release v0.4.0 rejects those fields. */
   #acceptsRouting = false;
@@ -122,11 +126,14 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     return count < MAX_IN_FLIGHT_COUNT - this.#inFlightCount && byteCount < MAX_IN_FLIGHT_BYTES - this.#inFlightBytes;
   }
 
-  /** Ends the silence of a ready node if any bytes have arrived since the last call. */
+  /** Ends the silence of a ready node if part of a large message has arrived since the last check, or briefly for any bytes. */
   checkReceivedBytes(): void {
+    const { undecodedByteCount } = this;
     const byteCount = this.#sockets.receivedByteCount;
-    if (byteCount > this.#checkedByteCount && this.isReady) this.#endSilence();
+    const mayBeQueued = ++this.#checksSinceBatch <= MAX_QUEUED_CHECKS && byteCount > this.#checkedByteCount;
+    if (this.isReady && (mayBeQueued || undecodedByteCount > this.#checkedUndecodedByteCount)) this.#endSilence();
     this.#checkedByteCount = byteCount;
+    this.#checkedUndecodedByteCount = undecodedByteCount;
   }
 
   listUnanswered(): A[] {
@@ -220,6 +227,7 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   #receiveBatch(batch: pb.ResponseBatch): void {
     if (this.isClosed) return;
     this.#endSilence();
+    this.#checksSinceBatch = 0;
     const responses = batch.responses ?? [];
     const attempts = responses.map((response) => {
       const id = Number(response.id);

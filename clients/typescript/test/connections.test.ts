@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Client } from "../src/index.js";
 import * as pb from "../src/protocol.js";
 import { ShardMap } from "../src/shards.js";
-import { connect } from "./cluster.js";
+import { collect, connect } from "./cluster.js";
 import { APPLIED, newRejection, type ScriptedNode, startNode } from "./scripted-node.js";
 
 const NO_LEADER = newRejection(pb.Failure_Reason.UNAVAILABLE);
@@ -64,6 +64,15 @@ test("the answer of a silent node counts after the request has moved", async (co
     nodes.map(({ requests }) => requests.length),
     [1, 1],
   );
+});
+
+test("the updates of a watch do not hide a stream of requests that has stopped", async (context) => {
+  const nodes = await Promise.all([0, 1].map(() => startNode(context, () => APPLIED)));
+  const store = await connectToNodes(context, nodes);
+  await store.put("key", "");
+  void collect(store.watch({ prefix: "key" }));
+  for (const node of nodes) node.isPaused = node.requests.length > 0;
+  await store.put("key", "", { timeoutMs: 20_000 });
 });
 
 test("a large response on a slow link is requested once", async (context) => {

@@ -21,7 +21,7 @@ export interface ScriptedNode {
   requests: pb.Request[];
   /** The answer to queries for routes. */
   routes: pb.Route[];
-  /** While it is set, the node sends nothing. */
+  /** While it is set, the node sends only the updates of watches. */
   isPaused: boolean;
   streamCount: number;
   resume(): void;
@@ -78,6 +78,12 @@ export async function startNode(
   };
   const serialize = (batch: pb.ResponseBatch): Buffer => pb.viewBytes(pb.ResponseBatch.encode(batch).finish());
   server.register(pb.KV_STREAM_METHOD, serveStream, serialize, (bytes) => pb.RequestBatch.decode(bytes), "bidi");
+  const serveWatches = (stream: grpc.ServerDuplexStream<Buffer, Buffer>): void => {
+    const update = pb.viewBytes(pb.WatchBatch.encode({ updates: [{ watchId: 1n }] }).finish());
+    const timer = setInterval(() => stream.write(update), 20);
+    stream.on("cancelled", () => clearInterval(timer));
+  };
+  server.register(pb.WATCH_MANY_METHOD, serveWatches, pb.viewBytes, pb.viewBytes, "bidi");
   const port = await promisify(server.bindAsync.bind(server))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
   context.after(() => server.forceShutdown());
   node.endpoints.push(`127.0.0.1:${port}`);
