@@ -18,6 +18,8 @@ func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 	}, func(s txnScenario, request *pb.Request) {
 		s.splitAt(8)
 		s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other)
+		// These make the counter contended, so that the later checkouts overlap.
+		s.runConcurrently(5, 100*time.Millisecond, func(index int) *pb.Request { return newAdmission(1000+index, 1000) })
 		lost := s.Network.Drop(func(p *Packet) bool { return p.To == s.other && txnSteps["prepare"].matchPacket(p) })
 		for index := range 100 {
 			s.After(time.Duration(index)*50*time.Millisecond, func() {
@@ -26,6 +28,7 @@ func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 			})
 		}
 		s.RunFor(1500 * time.Millisecond)
+		s.Greater(s.leader.Node().GetTxnStats().LockCount, 20)
 		operation := s.sendTxn(s.other, request.CloneVT())
 		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
 		s.Less(operation.getLatency(), maxLockDelay)

@@ -320,6 +320,8 @@ func TestReadAfterDeadlineSettlesUnknownTransaction(t *testing.T) {
 
 func TestTwoCoordinatorsOfOneWriteCommitOnce(t *testing.T) {
 	runTxnScenarios(t, nameVariants("write ID", "idempotency key"), func(s txnScenario, identity string) {
+		// Both attempts can prepare only while the counter is contended.
+		s.Equal(5, s.runConcurrently(5, 100*time.Millisecond, func(index int) *pb.Request { return newAdmission(index, 10) }))
 		request := addOperations(newCheckout("first", homeSeat), newBoundedIncrement(rightPartition, 10))
 		if request.Txn.IdempotencyKey = []byte("order"); identity == "write ID" {
 			request.Txn.IdempotencyKey, request.Txn.WriteId = nil, s.NewClient().NewWriteID(requestTimeout)
@@ -335,7 +337,7 @@ func TestTwoCoordinatorsOfOneWriteCommitOnce(t *testing.T) {
 		resume()
 		s.WaitUntil("the first attempt ends", func() bool { return len(responses) == 2 })
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, responses[1].Outcome)
-		s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
+		s.requireOwner(FormatTxnKey(rightPartition, "counter"), "6")
 	})
 }
 
