@@ -106,7 +106,7 @@ func TestImportReadsGzipAndNamesOtherFormats(t *testing.T) {
 	_, err := writer.Write([]byte(line))
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
-	harness.RunOn(t, cluster, "import", writeFile(t, compressed.String()[:compressed.Len()-4])).RequireFailure(t, exitFailure, "unexpected EOF")
+	harness.RunOn(t, cluster, "import", writeFile(t, compressed.String()[:compressed.Len()-4])).RequireFailure(t, exitUsage, "unexpected EOF")
 	harness.RunOn(t, cluster, "import", writeFile(t, compressed.String())).RequireSuccess(t)
 	record, err := connect(t, cluster.Endpoints()...).Get(t.Context(), "cart/1")
 	require.NoError(t, err)
