@@ -253,6 +253,32 @@ func TestPagesThatAreDamagedAfterLoadingAreDeclined(t *testing.T) {
 	}
 }
 
+func TestScanReadsNoBlockAgainAtEachTombstone(t *testing.T) {
+	const rowCount, tableCount = 4000, 8
+	files := newTableFiles()
+	for range tableCount {
+		files.tables = append(files.tables, encodeTable(t, rowCount, 1, tableLayouts["current"]))
+	}
+	var deletions objstorage.MemObj
+	writer := sstable.NewWriter(&deletions, sstable.WriterOptions{TableFormat: TableFormat})
+	for index := 0; index < rowCount; index += 2 {
+		require.NoError(t, writer.DeleteRange(makeKey(index), append(makeKey(index), 0)))
+	}
+	require.NoError(t, writer.Close())
+	files.tables = append(files.tables, deletions.Data())
+	index := files.newIndex(t, 1<<30, len(files.tables))
+	files.preloadIndex(index)
+	files.readCount.Store(0)
+	visitedCount := 0
+	_, ok := index.Scan(nil, []byte("f"), func(key, _ []byte) bool {
+		visitedCount++
+		return assert.Equal(t, makeKey(2*visitedCount-1), key)
+	})
+	require.True(t, ok)
+	require.Equal(t, rowCount/2, visitedCount)
+	require.Less(t, files.readCount.Load(), int64(rowCount/8))
+}
+
 func TestConcurrentLookupsSurviveEvictionsOfPagesAndFiles(t *testing.T) {
 	files, index := newShortIndex(t, tableLayouts["current"], 2)
 	var readers sync.WaitGroup

@@ -93,8 +93,11 @@ func (x *Index) getFromTable(t *table, key []byte, visit func(value []byte), cou
 // false. A deletion has a nil value. The slices are valid only during the call. If
 // ok is false, the caller must ask Pebble for the rows from resumeKey on.
 func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool)) (resumeKey []byte, ok bool) {
-	m := merger{index: x, cursors: make([]*tableCursor, 0, 32)}
+	const typicalTableCount = 32
+	cursors := make([]*tableCursor, 2*typicalTableCount)
+	m := merger{index: x, cursors: cursors[:0:typicalTableCount], opened: cursors[typicalTableCount:typicalTableCount]}
 	defer x.loader.pages.recordAccesses(&m.counts)
+	defer m.releaseCursors()
 	for index, from := x.findInterval(start), start; bytes.Compare(from, end) < 0; {
 		to := end
 		if index+1 < len(x.intervals) && bytes.Compare(x.intervals[index+1].start, end) < 0 {
@@ -115,6 +118,7 @@ func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool
 		}
 		if from = partEnd; bytes.Equal(from, to) {
 			index++
+			m.releaseCursors()
 		}
 	}
 	return nil, true
@@ -124,27 +128,56 @@ func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool
 type merger struct {
 	index   *Index
 	cursors []*tableCursor // in order of key, then of rank
-	lastKey []byte         // the last key that was visited or found deleted
+	// opened has the interval's cursors by rank, or nil. They outlast the parts into which tombstones divide it.
+	opened  []*tableCursor
+	lastKey []byte // the last key that was visited or found deleted
 	counts  accessCounts
 }
 
-func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key, value []byte) bool) (more, ok bool) {
-	defer func() {
-		for _, cursor := range m.cursors {
+func (m *merger) releaseCursors() {
+	for _, cursor := range m.opened {
+		if cursor != nil {
 			cursor.release()
 		}
-		m.cursors = m.cursors[:0]
-	}()
+	}
+	m.opened = m.opened[:0]
+}
+
+// advanceCursor returns the cursor of t, at its first row from start on. start must not decrease.
+func (m *merger) advanceCursor(t *table, rank int, start []byte) (_ *tableCursor, ok bool) {
+	// A seek costs as much as a few dozen steps over rows that a tombstone has hidden.
+	const maxStepCount = 16
+	for len(m.opened) <= rank {
+		m.opened = append(m.opened, nil)
+	}
+	if cursor := m.opened[rank]; cursor != nil {
+		for range maxStepCount {
+			if cursor.key == nil || bytes.Compare(cursor.key, start) >= 0 {
+				return cursor, true
+			} else if cursor.nextRow() != nil {
+				return nil, false
+			}
+		}
+		cursor.release()
+	}
+	cursor := m.index.newCursor(t)
+	cursor.rank, m.opened[rank] = rank, cursor
+	err := cursor.seek(start)
+	m.counts.add(cursor.handles.counts)
+	return cursor, err == nil
+}
+
+// scanInterval takes the first tables of the current interval.
+func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key, value []byte) bool) (more, ok bool) {
 	for rank, t := range tables {
 		if !t.loaded.Load().hasRows() {
 			continue
 		}
-		cursor := m.index.newCursor(t)
-		cursor.rank, m.cursors = rank, slices.Insert(m.cursors, 0, cursor)
-		if cursor.seek(start) != nil {
+		cursor, ok := m.advanceCursor(t, rank, start)
+		if !ok {
 			return false, false
 		}
-		m.counts.add(cursor.handles.counts)
+		m.cursors = slices.Insert(m.cursors, 0, cursor)
 		m.reorderFirst(end)
 	}
 	for len(m.cursors) > 0 {
@@ -172,7 +205,6 @@ func (m *merger) reorderFirst(end []byte) {
 	first, rest := m.cursors[0], m.cursors[1:]
 	if first.key == nil || bytes.Compare(first.key, end) >= 0 {
 		m.cursors = slices.Delete(m.cursors, 0, 1)
-		first.release()
 	} else if len(rest) > 0 && compareCursors(first, rest[0]) > 0 {
 		index, _ := slices.BinarySearchFunc(rest, first, compareCursors)
 		copy(m.cursors, rest[:index])
