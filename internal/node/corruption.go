@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -59,13 +60,17 @@ func (s *replicaSet) verifyLinks(path string) {
 }
 
 // MarkLineageCorrupt implements replica.LifeCycle.
-func (s *replicaSet) MarkLineageCorrupt(shard ids.ShardID, err error) {
-	s.recordWrongRows(shard)
-	if r := s.get(shard); r != nil {
-		s.MarkCorrupt(r, err)
-	}
-	for _, child := range s.listChildRecords(shard) {
-		s.MarkLineageCorrupt(child.Shard.ShardID(), err)
+func (s *replicaSet) MarkLineageCorrupt(origin *pb.Shard, err error) {
+	// A merge's child records no parent, and its parents may have retired, so the keys identify the descendants.
+	for _, shard := range s.shared.Catalog.Shards() {
+		if other := s.shared.Catalog.Get(shard).GetShard(); other == nil || shard == ids.SystemShard ||
+			other.Generation < origin.Generation || !other.Range().Overlaps(origin.Range()) {
+			continue
+		}
+		s.recordWrongRows(shard)
+		if r := s.get(shard); r != nil {
+			s.MarkCorrupt(r, err)
+		}
 	}
 }
 

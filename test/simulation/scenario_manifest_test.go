@@ -81,3 +81,23 @@ func TestChildThatDiffersFromItsParentIsRebuilt(t *testing.T) {
 		s.Equal(1, s.countSnapshots(s.leader))
 	})
 }
+
+func TestMergeOfChildThatDiffersFromItsParentIsRebuilt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putRows(200)
+		release, resumeVerification := s.leader.Stall("copy.create.before"), s.leader.Stall("split.verify.before")
+		split := s.Split(splitKey, pb.Cut_CUT_COPY)
+		s.waitForFailpoint(s.leader, "copy.create.before")
+		directory := path.Join(scenarioLayout.Split(ids.SplitID(split.Id)), "copy")
+		s.NoError(s.leader.Disk.Remove(path.Join(directory, "1-0")))
+		s.NoError(s.leader.Disk.Link(path.Join(directory, "0-0"), path.Join(directory, "1-0")))
+		s.splitIDs = nil // the mismatch is expected
+		release()
+		s.waitForChildren(split)
+		s.mergeUntilDone(splitKey)
+		s.waitForFailpoint(s.leader, "merge.record.after")
+		resumeVerification()
+		s.waitForFailpoint(s.leader, "snapshot.install.after")
+		s.requireValue(rightKey, "0")
+	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion(ids.FeatureMerge) })
+}

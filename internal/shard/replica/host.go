@@ -123,8 +123,8 @@ type LifeCycle interface {
 	// MarkCorrupt stops a replica whose store is corrupt or unreadable, until its files verify or peers rebuild it.
 	MarkCorrupt(replica *Replica, err error)
 	// MarkLineageCorrupt is MarkCorrupt for the replica of shard, and for each
-	// one that local cutovers have built from it. Their rows are wrong, so only peers can rebuild them.
-	MarkLineageCorrupt(shard ids.ShardID, err error)
+	// one that splits and merges have made of its keys. Their rows are wrong, so only peers can rebuild them.
+	MarkLineageCorrupt(shard *pb.Shard, err error)
 	// RemoveDirectory deletes, in the background, a store that no record claims.
 	RemoveDirectory(path string)
 }

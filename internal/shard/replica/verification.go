@@ -110,12 +110,13 @@ func (r *Replica) prepareSplitVerification(
 		}
 	}
 	check := func(snapshots []*storage.Snapshot, result *pb.Verification) error {
+		r.shared.Runtime.HitFailpoint("split.verify.before")
 		var mismatch, failure error
 		for index, shard := range shards {
 			err := split.Verify(snapshots[0], snapshots[1+index], shard.Range(), func(key, row []byte) { countRow(result, snapshots[0], key, row) })
 			if failure = cmp.Or(failure, err); errors.Is(err, split.ErrMismatch) {
 				mismatch = fmt.Errorf("shard %d: %w", shard.Id, err)
-				r.shared.LifeCycle.MarkLineageCorrupt(shard.ShardID(), mismatch)
+				r.shared.LifeCycle.MarkLineageCorrupt(shard, mismatch)
 			}
 		}
 		return cmp.Or(mismatch, failure)
