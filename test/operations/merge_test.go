@@ -99,3 +99,19 @@ func TestMergeWaitsForChangeOfReplicaCount(t *testing.T) {
 	load.stop()
 	cluster.requireSeats(seats)
 }
+
+func TestMergeBeginsNoMoveTowardANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{NodeCount: 4, SplitKeys: [][]byte{[]byte("m")}})
+	cluster.mustRun("cluster", "freeze")
+	shards := cluster.listShards()
+	left, right := shards[0].Route.Shard, shards[1].Route.Shard
+	index := slices.IndexFunc(left.Replicas, func(member *pb.Replica) bool { return right.FindReplicaOnNode(member.NodeID()) == nil })
+	require.GreaterOrEqual(t, index, 0, "both shards are on the same nodes")
+	require.NoError(t, cluster.Kill(cluster.FindIndex(left.Replicas[index].NodeID())))
+	waitUntil(t, "the leader misses the node", func() bool {
+		return slices.ContainsFunc(cluster.listShards()[0].Replicas, (*pb.ReplicaStatus).GetDisconnected)
+	})
+	cluster.run("shard", "merge", formatID(left.ShardID()), formatID(right.ShardID())).RequireFailure(t, exitConflict, "must first move")
+	require.Equal(t, right.Generation, cluster.listShards()[1].Route.Shard.Generation)
+}

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -46,6 +47,9 @@ func (s *Service) MergeShards(ctx context.Context, request *pb.MergeShardsReques
 	case len(left.Route.Shard.Replicas) != len(right.Route.Shard.Replicas): // checkMerge has found them set to the same number.
 		return nil, status.Errorf(codes.Unavailable, "shard %d has %d replicas, but shard %d has %d, until automation has changed that",
 			left.Route.Shard.Id, len(left.Route.Shard.Replicas), right.Route.Shard.Id, len(right.Route.Shard.Replicas))
+	// The shard's leader knows that before the directory does, and would cancel the move at once.
+	case slices.ContainsFunc(target.Replicas, func(member *pb.ReplicaStatus) bool { return ids.NodeID(member.NodeId) == to && member.Disconnected }):
+		return nil, status.Errorf(codes.FailedPrecondition, "shard %d must first move to node %d, which is not live", moved.Route.Shard.Id, to)
 	case to != 0:
 		s.node.Load().Directory().PinShard(target.Route.Shard.ShardID())
 		moving, err := s.MoveShard(ctx, &pb.MoveShardRequest{ShardId: moved.Route.Shard.Id, FromNodeId: uint64(from), ToNodeId: uint64(to)})
