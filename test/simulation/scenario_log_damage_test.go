@@ -5,7 +5,11 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
 )
+
+// With unmovedLogBytes, entries fill most of the log, so that no rewrite leaves a second copy of the marker.
+const unmovedLogBytes = 600 << 10
 
 func TestReadOfDamagedHeldEntryOnlyDropsTheHold(t *testing.T) {
 	runScenarios(t, nameVariants("catch-up", "catch-up after a restart", "watch"), func(s *scenario, reader string) {
@@ -13,13 +17,16 @@ func TestReadOfDamagedHeldEntryOnlyDropsTheHold(t *testing.T) {
 		w.Disconnect()
 		s.other.Kill()
 		s.put(coldKey, coldMarker)
-		s.fillSegments(100 << 10)
+		s.fillSegments(unmovedLogBytes)
 		s.RunFor(3 * time.Second)
 		for _, m := range []*Machine{s.leader, s.follower} {
 			if s.corruptMarker(m, scenarioLayout.Log(), coldMarker); reader == "catch-up after a restart" {
 				m.Kill()
 				m.Start()
 			}
+		}
+		if reader == "catch-up" { // The leader may have read the entry already.
+			s.transferLeader(s.parentID, s.follower)
 		}
 		if reader == "watch" {
 			w.Connect()
@@ -40,9 +47,12 @@ func TestReadOfDamagedHeldEntryOnlyDropsTheHold(t *testing.T) {
 func TestDamagedUnappliedEntryStopsOnlyItsReplica(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.other.Kill() // The others then hold their logs, and index them.
+		s.fillSegments(unmovedLogBytes / 2)
+		s.waitForFailpoint(s.follower, "flush.ingest.after")
+		s.RunFor(time.Second)
 		s.follower.Stall("flush.write.before")
 		s.put(coldKey, coldMarker)
-		s.fillSegments(100 << 10)
+		s.fillSegments(unmovedLogBytes)
 		s.RunFor(3 * time.Second)
 		s.follower.Kill()
 		s.corruptMarker(s.follower, scenarioLayout.Log(), coldMarker)
@@ -55,5 +65,5 @@ func TestDamagedUnappliedEntryStopsOnlyItsReplica(t *testing.T) {
 		s.rebootAll()
 		s.startAll()
 		s.requireValue(coldKey, coldMarker)
-	}, withLogHoldBytes(1<<30), withDefaultMemoryTables)
+	}, withLogHoldBytes(1<<30), withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = unmovedLogBytes / 2 }))
 }
