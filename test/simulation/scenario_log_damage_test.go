@@ -1,15 +1,32 @@
 package simulation
 
 import (
+	"path"
+	"regexp"
 	"testing"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
-// With unmovedLogBytes, entries fill most of the log, so that no rewrite leaves a second copy of the marker.
+// With unmovedLogBytes, entries fill most of the log, so that no rewrite moves them to a segment without an index file.
 const unmovedLogBytes = 600 << 10
+
+// corruptColdEntry damages every copy of coldMarker in the log of m.
+func (s *scenario) corruptColdEntry(m *Machine) {
+	names, err := m.Disk.List(scenarioLayout.Log())
+	s.NoError(err)
+	for _, name := range names {
+		filePath := path.Join(scenarioLayout.Log(), name)
+		data, err := diskio.ReadFile(m.Disk, filePath)
+		s.NoError(err)
+		for _, match := range regexp.MustCompile(coldMarker).FindAllIndex(data, -1) {
+			s.NoError(m.Disk.CorruptByte(filePath, int64(match[0])))
+		}
+	}
+}
 
 func TestReadOfDamagedHeldEntryOnlyDropsTheHold(t *testing.T) {
 	runScenarios(t, nameVariants("catch-up", "catch-up after a restart", "watch"), func(s *scenario, reader string) {
@@ -20,7 +37,7 @@ func TestReadOfDamagedHeldEntryOnlyDropsTheHold(t *testing.T) {
 		s.fillSegments(unmovedLogBytes)
 		s.RunFor(3 * time.Second)
 		for _, m := range []*Machine{s.leader, s.follower} {
-			if s.corruptMarker(m, scenarioLayout.Log(), coldMarker); reader == "catch-up after a restart" {
+			if s.corruptColdEntry(m); reader == "catch-up after a restart" {
 				m.Kill()
 				m.Start()
 			}
@@ -55,7 +72,7 @@ func TestDamagedUnappliedEntryStopsOnlyItsReplica(t *testing.T) {
 		s.fillSegments(unmovedLogBytes)
 		s.RunFor(3 * time.Second)
 		s.follower.Kill()
-		s.corruptMarker(s.follower, scenarioLayout.Log(), coldMarker)
+		s.corruptColdEntry(s.follower)
 		s.follower.Start()
 		s.waitForFailpoint(s.follower, "destroy.record.after")
 		s.RunFor(5 * time.Second)
