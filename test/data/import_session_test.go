@@ -17,11 +17,12 @@ import (
 )
 
 // killedImportStore lets its import write only the records before end, and reports no outcome for them.
+// It cancels the import once the loads of both sides are pending, so that no other error can come first.
 type killedImportStore struct {
 	*client.Client
-	end     string
-	applied chan struct{}
-	cancel  context.CancelFunc
+	end              string
+	applied, dropped chan struct{}
+	cancel           context.CancelFunc
 }
 
 func (s killedImportStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
@@ -32,8 +33,11 @@ func (s killedImportStore) Submit(request *pb.Request, timeout time.Duration, do
 	}
 	if string(records[0].Key) < s.end {
 		s.Client.Submit(request, timeout, func(*pb.Response) { close(s.applied) })
+	} else {
+		close(s.dropped)
 	}
 	<-s.applied
+	<-s.dropped
 	s.cancel()
 	done(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN})
 }
@@ -52,7 +56,7 @@ func TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport(t *
 		cluster := startCluster(t, 3, "m")
 		store, input := connect(t, cluster.Endpoints()...), formatLines("held", "a", "c", "g", "h", "n", "t")
 		ctx, cancel := context.WithCancel(t.Context())
-		_, err := backup.Import(ctx, killedImportStore{store, "m", make(chan struct{}), cancel}, strings.NewReader(input),
+		_, err := backup.Import(ctx, killedImportStore{store, "m", make(chan struct{}), make(chan struct{}), cancel}, strings.NewReader(input),
 			backup.ImportOptions{CheckpointPath: checkpoint}, new(backup.Progress))
 		require.ErrorAs(t, err, new(*client.UnknownError))
 		harness.RunOn(t, cluster, "shard", "split", "2", "--at", "f", "--cut", cut).RequireSuccess(t)
