@@ -112,7 +112,8 @@ func (s *store) open(done func(*contents)) {
 func (s *store) close() { s.isClosed = true }
 
 func (s *store) scan(start []byte, c *contents, done func(*contents)) {
-	request := &pb.Request{Scan: &pb.ScanRequest{Start: start, End: keys.PrefixEnd([]byte(keyPrefix))}}
+	// Only a scan with a limit may divide the partition. The pages need no common snapshot, because the head's condition covers them all.
+	request := &pb.Request{Scan: &pb.ScanRequest{Start: start, End: keys.PrefixEnd([]byte(keyPrefix)), Limit: pb.MaxScanLimit}}
 	s.execute(request, func(response *pb.Response) {
 		for _, record := range response.Records {
 			if err := s.decodeRecord(record, c); err != nil {
