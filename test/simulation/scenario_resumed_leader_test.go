@@ -38,10 +38,16 @@ func (s *scenario) resumeLeader(snapshot *scenario, restore leaderRestore) {
 		restore.endLeader(snapshot.leader)
 		snapshot.leader.Start()
 	}
-	for _, m := range s.Machines { // The snapshot's TCP connections cannot continue.
-		m.Call(func(n *node.Node) { n.NotifyPeerConnected(s.leader.ID, true) })
+	// The snapshot's TCP connections cannot continue, and the transport reports a new one before its first message.
+	pendingCount := 0
+	for _, m := range s.Machines {
+		if m.IsRunning() {
+			pendingCount++
+			m.Call(func(n *node.Node) { n.NotifyPeerConnected(s.leader.ID, true); pendingCount-- })
+		}
 	}
 	s.RunFor(maxLinkDelay)
+	s.WaitUntil("the peers know of the new connections", func() bool { return pendingCount == 0 })
 	forwardPackets := func(from, to *scenario, match func(*Packet) bool) {
 		from.Network.Drop(func(p *Packet) bool {
 			clear(from.monitor.shards) // It sees the messages of only one run.
