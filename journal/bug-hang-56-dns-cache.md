@@ -9,3 +9,5 @@
 **Test.** `TestUndialableNodeIsNotReady`. With the readiness check alone, the script failed none of 13,518 puts, and the slowest took 60 ms.
 
 **Cost.** In that run each pod took 36 to 44 s, where the tester saw about 6. `minReadySeconds` adds 30 s. A node with a wrong `--advertise` address is now unready.
+
+**Review.** A model reviewer found that the attempts backed off to 30 s while a node was alone, so the first node of a growing cluster was unready for 5 and 10 s in two of three runs. They are now at most 1 s apart (`TestNodeThatHasBeenAloneChecksItsAddressEverySecond`).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
+
+// maxDialBackInterval is short, because a node is unready from its first live peer until its next attempt.
+const maxDialBackInterval = time.Second
 
 // DialBack implements formationpb.FormationServer.
 func (s *Service) DialBack(ctx context.Context, request *formationpb.DialBackRequest) (*formationpb.DialBackResponse, error) {
@@ -32,6 +36,7 @@ func (s *Service) DialBack(ctx context.Context, request *formationpb.DialBackReq
 func (s *Service) CheckAddress(ctx context.Context, listMembers func() []*pb.Node, report func(failure string)) {
 	hasFailed := false
 	for backoff := (retryBackoff{}); backoff.wait(ctx); {
+		backoff.interval = min(backoff.interval, maxDialBackInterval)
 		others := slices.DeleteFunc(slices.Clone(listMembers()), func(member *pb.Node) bool {
 			return ids.NodeID(member.Id) == s.options.Member.GetID()
 		})
