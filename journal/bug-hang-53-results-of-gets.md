@@ -11,3 +11,5 @@
 **Tests.** `TestGetsOfOneRecordShareItsValue`, `TestGetsBetweenOwnWritesKeepTheirValues`, `TestGetsLeaveRoomForOtherWrites`. The script fails no write.
 
 **Cost.** Gets of many different large records wait sooner than before.
+
+**Review.** The refusal at first counted only values. A model reviewer's checkouts read 120 absent records with keys of 2 kB, and 185 of another client's 600 puts failed. It now counts whole records (`TestGetsOfAbsentRecordsLeaveRoomForOtherWrites`).

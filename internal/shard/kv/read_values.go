@@ -24,7 +24,7 @@ const (
 
 var noRoomForReads = &pb.Failure{
 	Reason: pb.Failure_REASON_OVERLOADED, Transient: true, RetryDelayMs: 100,
-	Message: "the shard holds too many results for retries to keep the records of this transaction's gets; read large records outside the transaction",
+	Message: "the shard holds too many results for retries to keep the records of this transaction's gets; read large or many records outside the transaction",
 }
 
 // readValueIndex is the leader's record of recent gets. A value that is read only once has sequence zero.
@@ -57,8 +57,9 @@ func (e *Evaluator) checkReadRoom(write *Write, reads ...[]*pb.Record) *pb.Failu
 	}
 	addedBytes := 0
 	for _, read := range slices.Concat(reads...) {
-		if len(read.Value) <= maxInlineReadBytes || e.findSharedValue(read, write.id.deadline) == 0 {
-			addedBytes += len(read.Value)
+		addedBytes += read.SizeVT()
+		if len(read.Value) > maxInlineReadBytes && e.findSharedValue(read, write.id.deadline) != 0 {
+			addedBytes -= len(read.Value)
 		}
 	}
 	if s, holder := e.retries.findSession(write.id.client); s != nil && !holder.isShared() {

@@ -86,3 +86,20 @@ func TestGetsLeaveRoomForOtherWrites(t *testing.T) {
 		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(next).Outcome, "the client frees as much as it adds")
 	}
 }
+
+func TestGetsOfAbsentRecordsLeaveRoomForOtherWrites(t *testing.T) {
+	s := newTestShard(t)
+	s.evaluator.SetRetryLimit(testRetryLimit)
+	for client := range uint64(1000) {
+		checkout := s.newCheckoutWithGet(client, "e#map")
+		for seat := range 100 {
+			checkout.Mutations = append(checkout.Mutations, &pb.Mutation{Kind: pb.Mutation_KIND_GET, Key: fmt.Appendf(nil, "e#seat/%030d", seat)})
+		}
+		if response := s.execute(checkout); response.Outcome != pb.Outcome_OUTCOME_APPLIED {
+			require.Same(t, noRoomForReads, response.Failure)
+		}
+	}
+	hold := newHold("e#seat", 0)
+	hold.WriteId = s.newWriteID(1, false)
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(hold).Outcome)
+}
