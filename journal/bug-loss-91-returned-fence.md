@@ -16,4 +16,6 @@
 
 The second case cannot be decided: a released range and one that was never fenced look the same. It ignores `--force`, because an operator repeats the first run's flags.
 
+[LOSS-94](bug-loss-94-resume-beside-released-keys.md) has narrowed the third case.
+
 **Test.** `TestResumeAfterRecoveryReturnsAFenceKeepsLaterWritesOfOtherShards`.

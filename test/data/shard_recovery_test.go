@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
@@ -85,6 +86,45 @@ func TestResumeAfterRecoveryReturnsAFenceKeepsLaterWritesOfOtherShards(t *testin
 				result.RequireSuccess(t)
 			}
 			require.Equal(t, expected, readValues(t, store))
+		})
+	}
+}
+
+// The recovered shard has a cleared fence from fenceStart on. A gap before that stands for a second recovered shard.
+func TestResumeKeepsReleasedKeysBesideRecoveredGapAndAfterInterruption(t *testing.T) {
+	t.Parallel()
+	for fenceStart, expectedExitCode := range map[string]int{"seat/m": 0, "seat/t": exitConflict} {
+		t.Run(fenceStart, func(t *testing.T) {
+			t.Parallel()
+			cluster, loseShard := prepareShardLoss(t, "seat/z")
+			store, interrupted := connect(t, cluster.Endpoints()...), connect(t, cluster.Endpoints()...)
+			loadKeys(t, store, "free", "seat/a", "seat/z")
+			directory := createBackup(t, cluster)
+			var fence *pb.RestoreFence
+			require.NoError(t, replaceSeats(t, hookedStore{store, func(step *pb.RestoreStep) {
+				if step.Action == pb.RestoreStep_ACTION_CLEAR {
+					fence = step.Fence.WithRange(keys.Range{Start: []byte(fenceStart), End: []byte("seat0")}).CloneVT()
+				}
+			}}, directory, false))
+			loadKeys(t, store, "sold", "seat/a")
+			loseShard()
+			for _, action := range []pb.RestoreStep_Action{pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR} {
+				responses := make(chan *pb.Response, 1)
+				request := &pb.Request{RestoreStep: &pb.RestoreStep{Action: action, Fence: fence}}
+				store.Submit(request, harness.Timeout, func(response *pb.Response) { responses <- response.CloneVT() })
+				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, (<-responses).Outcome)
+			}
+			require.Error(t, replaceSeats(t, hookedStore{interrupted, func(step *pb.RestoreStep) {
+				if step.Action == pb.RestoreStep_ACTION_LOAD {
+					interrupted.Close()
+				}
+			}}, directory, true))
+
+			result := harness.RunOn(t, cluster, "restore", directory, "--prefix", "seat/", "--replace", "--resume", "--force")
+			require.Equal(t, map[string]string{"seat/a": "sold", "seat/z": "free"}, readValues(t, store))
+			if require.Equal(t, expectedExitCode, result.ExitCode, result.Stderr); expectedExitCode != 0 {
+				require.Contains(t, result.Stderr, `cannot resume in keys [["seat/m", "seat/t")]`)
+			}
 		})
 	}
 }

@@ -53,6 +53,8 @@ type Replacement struct {
 	laterTxns *pointintime.LaterTxns
 	spool     *batchSpool
 	recovery  recoveryCheck
+	// unconfirmedRanges may have lost the restore in a recovery. Run leaves them unchanged, because clients may have written them.
+	unconfirmedRanges keys.RangeSet
 }
 
 // NewReplacement checks whether the ranges have an unfinished restore. ReadBackup and Run must follow, and then Close.
@@ -135,6 +137,10 @@ func (r *Replacement) Run(ctx context.Context, progress *Progress) error {
 	if err == nil {
 		err = r.recovery.checkResult(ctx, r.releaseFences(ctx))
 	}
+	if err == nil && len(r.unconfirmedRanges) > 0 {
+		return fmt.Errorf("%w in keys %v, where a shard's recovery may have undone the restore. All prefixes serve, and the other keys are restored. "+
+			"If those keys lack the restored records, restore them alone, without --resume", ErrResumeMismatch, r.unconfirmedRanges)
+	}
 	if err != nil && !errors.Is(err, ErrNeedsForce) && !errors.Is(err, ErrInUse) && !errors.Is(err, ErrResumeMismatch) {
 		r.Notify("The prefixes may reject all requests until this command is repeated with --resume.")
 	}
@@ -165,10 +171,12 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 	case cleared != nil && cleared.Source != r.fence.Source && (earlier.stage == stageReleasing || !r.Force):
 		return fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
 	case earlier.stage == stageReleasing:
+		r.unconfirmedRanges = earlier.recoveredGaps
 		return nil
 	case earlier.stage == stageReturned:
 		r.Notify(fmt.Sprintf("The restore had finished, and a shard's recovery has undone it in %v. Only those keys are restored again.", earlier.fenced))
-		r.Ranges = earlier.fenced
+		// With the earlier epoch in its fences, a run that resumes this one finds the same recovered gaps.
+		r.Ranges, r.unconfirmedRanges, r.fence.RecoveryEpoch = earlier.fenced, earlier.recoveredGaps, earlier.epoch
 	case earlier.stage == stageMayHaveFinished: // --force does not apply, because the first run may have needed it for another reason.
 		_, err = r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
 		return cmp.Or(err, fmt.Errorf("%w: the restore may have finished before a shard's recovery. The recovered keys %v serve again, and are not restored; "+

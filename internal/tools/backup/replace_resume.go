@@ -25,7 +25,7 @@ const (
 	stageReturned
 	// stageMayHaveFinished means that only recovered shards have fences, of which none is cleared. The other keys may never have been fenced.
 	stageMayHaveFinished
-	// stageLost means that a recovery may have lost the missing fences, with their records.
+	// stageLost means that a recovery may have lost all missing fences, with their records. No key is known to be released.
 	stageLost
 )
 
@@ -34,6 +34,10 @@ type fenceSummary struct {
 	stage  replaceStage
 	fenced keys.RangeSet
 	gaps   []keys.Range
+	// recoveredGaps holds the parts of gaps that a recovery may have returned to before the restore.
+	recoveredGaps keys.RangeSet
+	// epoch is the lowest recovery epoch of the fences, if there is a gap.
+	epoch uint64
 	// cleared is one of the cleared fences, or nil.
 	cleared *pb.RestoreFence
 }
@@ -57,14 +61,18 @@ func (r *Replacement) summarizeFences(ctx context.Context, fences []*pb.RestoreF
 		return summary, nil
 	}
 	recovered, err := r.recovery.listRecoveredRanges(ctx, epoch)
-	isGapRecovered := slices.ContainsFunc(summary.gaps, func(gap keys.Range) bool { return len(recovered.Intersect(gap)) > 0 })
-	areUnloadedRecovered := !slices.ContainsFunc(unloaded, func(span keys.Range) bool { return !recovered.Covers(span) })
-	switch {
-	case summary.cleared == nil && areUnloadedRecovered:
+	for _, gap := range summary.gaps {
+		summary.recoveredGaps = append(summary.recoveredGaps, recovered.Intersect(gap)...)
+	}
+	areAllRecovered := func(spans []keys.Range) bool {
+		return !slices.ContainsFunc(spans, func(span keys.Range) bool { return !recovered.Covers(span) })
+	}
+	switch summary.epoch = epoch; {
+	case summary.cleared == nil && areAllRecovered(unloaded):
 		summary.stage = stageMayHaveFinished
 	case summary.cleared == nil:
 		summary.stage = stageUnfinished
-	case isGapRecovered || !areUnloadedRecovered:
+	case areAllRecovered(summary.gaps):
 		summary.stage = stageLost
 	case len(unloaded) == 0:
 		summary.stage = stageReleasing
