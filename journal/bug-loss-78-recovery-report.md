@@ -29,7 +29,7 @@ The finished transactions are one entry of `transactions`, without an ID. A prog
 
 **Budgets.** A survey and the report each have 8 MiB for intents and commits. The oldest are kept. Values go first, and the rest is counted. An omitted commit would look like an abort, so the report ends at the earliest limit of any replica that it uses. Each list of ranges has 4 MiB, and joins neighbors beyond that. Paging was not built: each of the repeated surveys would need a stable snapshot.
 
-**Versions.** Each recovery skips up to 2^45 versions. A source that has missed a recovery of the range, such as another shard for `--allow-empty`, could therefore start below the lost counter. The new shard now skips 2^45 for each epoch that its source has missed. Each recovery skips less than that, so a source that has itself been through two or more can still be too low. This came from reading the code.
+**Versions.** Each recovery skips up to 2^45 versions. A source that has missed a recovery of the range, such as another shard for `--allow-empty`, could therefore start below the lost counter. The new shard now starts above every live replica's version, plus 2^45 for each epoch that the replica has missed. All shards of one epoch so start within 2^44 of each other, and the differences do not add up over recoveries. A first form took only the survivor, and so was also too low after an import that it had missed and a healthy shard had not. This came from reading the code.
 
 **Limits.** A node of v0.5.0 reports no links and no uncommitted keys. The list now includes attempts that clients began after the loss, which cannot have committed.
 

@@ -101,8 +101,8 @@ func TestLimitedRangesCoverEveryKey(t *testing.T) {
 
 func TestNewShardSkipsVersionsOfRecoveriesThatItsSourceHasMissed(t *testing.T) {
 	healthy, survivor := newReplicas()
-	healthy.LastVersion, survivor.LastVersion = 7, 5
-	for expected, p := range map[uint64]*plan{5: newPlanOfSurveys(t, healthy, survivor), 7: newPlanOfSurveys(t, healthy)} {
+	healthy.LastVersion, survivor.LastVersion = 5, 7
+	for expected, p := range map[uint64]*plan{7: newPlanOfSurveys(t, healthy, survivor), 5: newPlanOfSurveys(t, healthy)} {
 		p.epoch = 3
 		lost := &pb.ShardRecovery{Shard: survivor.Shard}
 		if len(p.Shards) > 0 {
@@ -110,4 +110,13 @@ func TestNewShardSkipsVersionsOfRecoveriesThatItsSourceHasMissed(t *testing.T) {
 		}
 		require.Equal(t, expected+2*rebuild.MaxVersionOffset, p.newRebuild(lost, 10).LastVersion)
 	}
+}
+
+// The survivor has missed an import, which has raised the versions of both shards.
+func TestNewShardStartsAboveVersionsOfHealthyShards(t *testing.T) {
+	healthy, survivor := newReplicas()
+	healthy.LastVersion, survivor.LastVersion = 1<<50, 5
+	p := newPlanOfSurveys(t, healthy, survivor)
+	p.epoch = 1
+	require.Equal(t, healthy.LastVersion, p.newRebuild(p.Shards[0], 10).LastVersion)
 }

@@ -97,16 +97,15 @@ func (p *plan) newRebuild(lost *pb.ShardRecovery, newID ids.ShardID) *recoverypb
 	order := &recoverypb.Rebuild{Shard: lost.Shard.CloneVT(), Term: counter, Index: p.epoch * indexStride}
 	lost.NewShardId, order.Shard.Id, order.Shard.Generation = uint64(newID), uint64(newID), counter
 	order.Shard.Replicas, order.Shard.NextReplicaId = []*pb.Replica{member}, counter+1
-	sources := p.view.replicas
 	if len(lost.Survivors) > 0 {
 		member.NodeId, order.SourceShardId = lost.Survivors[0].NodeId, lost.Survivors[0].ShardId
-		sources = []*recoverypb.ReplicaState{p.view.findMostAdvanced(lost.Shard)}
 	} else {
 		nodeIDs := p.view.listNodesWithAgreeingClocks()
 		member.NodeId = uint64(nodeIDs[int(newID)%len(nodeIDs)])
 	}
-	// Each recovery that a source has missed may have raised the lost shard's versions.
-	for _, source := range sources {
+	// Every live replica counts, because an import or a restore that the survivor has missed raises other shards' versions too.
+	// All shards of one epoch thus start from one version, to which each recovery that a replica has missed adds a bounded offset.
+	for _, source := range p.view.replicas {
 		missedCount := p.epoch - 1 - min(source.Shard.Generation/counterStride, p.epoch-1)
 		order.LastVersion = max(order.LastVersion, source.LastVersion+missedCount*rebuild.MaxVersionOffset)
 	}
