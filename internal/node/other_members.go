@@ -56,10 +56,15 @@ func (n *Node) pingFirstNode() {
 		return
 	}
 	if registry := n.directory.ListRegisteredNodes(); len(registry) > 0 {
-		if first := ids.NodeID(registry[0].Id); !n.shared.Peers.IsLive(first) && !n.shared.Peers.IsDown(first) {
+		if first := ids.NodeID(registry[0].Id); !n.isTrackedPeer(first) {
 			n.shared.Peers.SendPing(first)
 		}
 	}
+}
+
+// isTrackedPeer reports whether id is this node, or shares a shard with it and so gets its pings anyway.
+func (n *Node) isTrackedPeer(id ids.NodeID) bool {
+	return n.shared.Peers.IsLive(id) || n.shared.Peers.IsDown(id)
 }
 
 // pingAbsentNodes lets a node that returns learn of this one, although all nodes that it knew may be lost. It would otherwise
@@ -69,7 +74,15 @@ func (n *Node) pingAbsentNodes() {
 	if !isCutOff && (directoryHost{n}).GetSystemLeaderTerm() == 0 {
 		return
 	}
-	absent := n.directory.ListAbsentNodes(isCutOff)
+	absent, suspects := n.directory.ListAbsentNodes(isCutOff), n.directory.ListSuspectNodes()
+	if isCutOff { // No leader marks a node as dead meanwhile.
+		suspects = n.directory.ListPresumedLiveNodes()
+	}
+	for _, id := range suspects {
+		if !n.isTrackedPeer(id) {
+			absent = append(absent, id)
+		}
+	}
 	for range min(len(absent), maxAbsentNodePings) {
 		n.absentPingCount++
 		n.shared.Peers.SendPing(absent[n.absentPingCount%len(absent)])

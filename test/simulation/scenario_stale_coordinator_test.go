@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,38 @@ func TestReturningNodeIsContactedAlthoughAllNodesThatItKnewAreLost(t *testing.T)
 		s.other.Start()
 		s.requireNothingToRecover(s.other, newRecoveryOfAll())
 	})
+}
+
+func TestReturningNodeIsContactedBeforeItCountsAsDead(t *testing.T) {
+	runScenarios(t, nameVariants("system shard serves", "system shard is lost"), func(s *scenario, variant string) {
+		added := s.loseAllThatOtherKnows()
+		if variant == "system shard is lost" {
+			var bystanders []*Machine
+			for range 2 {
+				m := s.AddMachine()
+				m.Start()
+				s.WaitUntil("the node has joined", m.IsRunning)
+				bystanders = append(bystanders, m)
+			}
+			s.RunFor(2 * time.Second)
+			s.loseMachines(added...)
+			added = bystanders
+		}
+		s.RunFor(20 * time.Second) // No node tracks other any more, and each search has settled on a successor.
+		s.other.Start()
+		s.WaitUntil("other has the address of a live node", func() bool {
+			return slices.ContainsFunc(added, func(m *Machine) bool {
+				return s.other.IsRunning() && s.other.Node().Directory().GetAddress(m.ID) != ""
+			})
+		})
+		if variant == "system shard is lost" {
+			request := newRecoveryOfAll()
+			request.LostNodeIds = listNodeIDs(s.leader, s.follower)
+			s.requireRefusedRecovery(s.other, request, codes.FailedPrecondition, "are not in --lost-nodes")
+		} else {
+			s.requireNothingToRecover(s.other, newRecoveryOfAll())
+		}
+	}, withNodeOptions(func(o *node.Options) { o.DirectoryConfig.DeadNodeTimeout = time.Hour }))
 }
 
 func TestRecoveryThroughRemovedNodeIsRefused(t *testing.T) {

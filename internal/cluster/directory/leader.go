@@ -159,6 +159,7 @@ func (l *leader) runRound() {
 	l.nextRoundTime = now + roundInterval
 	l.dropExpiredPins()
 	l.registry.publishHealth(now)
+	l.recordSuspectNodes(now)
 	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
 		l.execute(action)
 	}

@@ -6,11 +6,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/peers"
 )
@@ -81,6 +83,24 @@ func (s *Service) ListAbsentNodes(includesRemoved bool) (nodeIDs []ids.NodeID) {
 		}
 	}
 	return nodeIDs
+}
+
+// ListSuspectNodes returns, in order, the members that do not report to this leader of the system shard, and are not yet dead.
+func (s *Service) ListSuspectNodes() []ids.NodeID {
+	if nodeIDs := s.suspectIDs.Load(); nodeIDs != nil {
+		return *nodeIDs
+	}
+	return nil
+}
+
+func (l *leader) recordSuspectNodes(now time.Duration) {
+	var nodeIDs []ids.NodeID
+	for _, m := range l.registry.members {
+		if m.State != pb.Node_STATE_REMOVED && l.registry.getHealth(m, now) == placement.Suspect {
+			nodeIDs = append(nodeIDs, ids.NodeID(m.Id))
+		}
+	}
+	l.service.suspectIDs.Store(&nodeIDs)
 }
 
 // RetireNodes removes nodes permanently, and allocates an ID for the replacement of each lost shard.

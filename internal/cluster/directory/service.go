@@ -130,6 +130,8 @@ type Service struct {
 	isChangePosted atomic.Bool
 	// These two describe upstream as of the last tick.
 	isCutOff, hasRelay atomic.Bool
+	// suspectIDs is as of the last round in which this node led the system shard.
+	suspectIDs atomic.Pointer[[]ids.NodeID]
 	// unusedTokens is the set of those that calls of Join, here or forwarded from other nodes, have listed.
 	unusedTokens sync.Map
 
