@@ -301,13 +301,19 @@ func (s *scenario) startWithUnreadableParent() {
 }
 
 // installChildrenAfterVoterFails splits after stopParent, and kills the other voter before the follower has the children's snapshots.
-func (s *scenario) installChildrenAfterVoterFails(stopParent func(*scenario)) (rightID uint64) {
+// Without keepsParent, a full disk first makes the follower delete its parent.
+func (s *scenario) installChildrenAfterVoterFails(stopParent func(*scenario), keepsParent bool) (rightID uint64) {
 	s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && s.other.IsRunning() && !s.follower.isDiskFull })
 	stopParent(s)
 	split := s.completeSplit()
 	s.put(rightKey, "1")
 	s.waitForParentDeletion(s.leader, s.other)
-	s.deleteParentForLackOfSpace(s.follower)
+	if keepsParent {
+		s.RunFor(10 * time.Second)
+		s.NotEmpty(s.listStores(s.follower, s.parentID))
+	} else {
+		s.deleteParentForLackOfSpace(s.follower)
+	}
 	s.other.Kill()
 	s.WaitUntil("both children are installed", func() bool { return s.failpointCounts[s.follower]["snapshot.install.after"] >= 2 })
 	s.RunFor(5 * time.Second)
@@ -316,16 +322,18 @@ func (s *scenario) installChildrenAfterVoterFails(stopParent func(*scenario)) (r
 
 func TestChildrenOfDamagedParentVoteUnlessDiskMayBeOld(t *testing.T) {
 	type variant struct {
-		stopParent func(*scenario)
-		canVote    bool
+		stopParent           func(*scenario)
+		canVote, keepsParent bool
 	}
-	runScenarios(t, map[string]variant{
-		"running": {func(s *scenario) { s.makeUnreadable(s.parentID, s.follower) }, true},
-		"restart": {func(s *scenario) { s.follower.Kill(); s.startWithUnreadableParent() }, true},
-		"reboot":  {func(s *scenario) { reboot(s.follower); s.startWithUnreadableParent() }, false},
-	}, func(s *scenario, v variant) {
+	variants := map[string]variant{}
+	for suffix, keepsParent := range map[string]bool{"": false, " beside the parent": true} {
+		variants["running"+suffix] = variant{func(s *scenario) { s.makeUnreadable(s.parentID, s.follower) }, true, keepsParent}
+		variants["restart"+suffix] = variant{func(s *scenario) { s.follower.Kill(); s.startWithUnreadableParent() }, true, keepsParent}
+		variants["reboot"+suffix] = variant{func(s *scenario) { reboot(s.follower); s.startWithUnreadableParent() }, false, keepsParent}
+	}
+	runScenarios(t, variants, func(s *scenario, v variant) {
 		s.RunFor(2 * time.Second)
-		if rightID := s.installChildrenAfterVoterFails(v.stopParent); v.canVote {
+		if rightID := s.installChildrenAfterVoterFails(v.stopParent, v.keepsParent); v.canVote {
 			s.requireValue(rightKey, "1")
 			s.put(rightKey, "2")
 		} else {
@@ -361,7 +369,7 @@ func TestChildrenVoteAfterDamageRightAfterRecoveryOrSnapshot(t *testing.T) {
 			s.RunFor(100 * time.Millisecond) // the end of the recovery becomes durable
 			s.follower.Kill()
 			s.startWithUnreadableParent()
-		})
+		}, false)
 		s.Empty(s.findUnavailableReason(s.follower, rightID))
 		s.put(rightKey, "2")
 	})
