@@ -2004,9 +2004,11 @@ type TxnParticipant struct {
 	// The keys with a reserved increment, in order.
 	CounterKeys [][]byte `protobuf:"bytes,2,rep,name=counter_keys,json=counterKeys,proto3" json:"counter_keys,omitempty"`
 	// A lock has a TTL that counts from the commit. Cluster version 4.
-	HasTtl        bool `protobuf:"varint,3,opt,name=has_ttl,json=hasTtl,proto3" json:"has_ttl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasTtl bool `protobuf:"varint,3,opt,name=has_ttl,json=hasTtl,proto3" json:"has_ttl,omitempty"`
+	// Only in the response of a prepare: those of counter_keys whose values are exact. Cluster version 4.
+	ExactCounterKeys [][]byte `protobuf:"bytes,4,rep,name=exact_counter_keys,json=exactCounterKeys,proto3" json:"exact_counter_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TxnParticipant) Reset() {
@@ -2058,6 +2060,13 @@ func (x *TxnParticipant) GetHasTtl() bool {
 		return x.HasTtl
 	}
 	return false
+}
+
+func (x *TxnParticipant) GetExactCounterKeys() [][]byte {
+	if x != nil {
+		return x.ExactCounterKeys
+	}
+	return nil
 }
 
 // TxnCommitTime has the times of the entry that committed an attempt. Cluster version 4.
@@ -4731,11 +4740,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fKIND_PREPARE\x10\x01\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_CHECK\x10\x03\"^\n" +
+	"KIND_CHECK\x10\x03\"\x8c\x01\n" +
 	"\x0eTxnParticipant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcounter_keys\x18\x02 \x03(\fR\vcounterKeys\x12\x17\n" +
-	"\ahas_ttl\x18\x03 \x01(\bR\x06hasTtl\"e\n" +
+	"\ahas_ttl\x18\x03 \x01(\bR\x06hasTtl\x12,\n" +
+	"\x12exact_counter_keys\x18\x04 \x03(\fR\x10exactCounterKeys\"e\n" +
 	"\rTxnCommitTime\x12&\n" +
 	"\x0fttl_base_micros\x18\x01 \x01(\x10R\rttlBaseMicros\x12,\n" +
 	"\x12hybrid_time_micros\x18\x02 \x01(\x10R\x10hybridTimeMicros\"|\n" +

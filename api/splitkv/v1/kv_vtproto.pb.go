@@ -560,6 +560,15 @@ func (m *TxnParticipant) CloneVT() *TxnParticipant {
 		}
 		r.CounterKeys = tmpContainer
 	}
+	if rhs := m.ExactCounterKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ExactCounterKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2086,6 +2095,15 @@ func (this *TxnParticipant) EqualVT(that *TxnParticipant) bool {
 	}
 	if this.HasTtl != that.HasTtl {
 		return false
+	}
+	if len(this.ExactCounterKeys) != len(that.ExactCounterKeys) {
+		return false
+	}
+	for i, vx := range this.ExactCounterKeys {
+		vy := that.ExactCounterKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4609,6 +4627,15 @@ func (m *TxnParticipant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExactCounterKeys) > 0 {
+		for iNdEx := len(m.ExactCounterKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExactCounterKeys[iNdEx])
+			copy(dAtA[i:], m.ExactCounterKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExactCounterKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.HasTtl {
 		i--
@@ -7541,6 +7568,12 @@ func (m *TxnParticipant) SizeVT() (n int) {
 	}
 	if m.HasTtl {
 		n += 2
+	}
+	if len(m.ExactCounterKeys) > 0 {
+		for _, b := range m.ExactCounterKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11802,6 +11835,38 @@ func (m *TxnParticipant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasTtl = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactCounterKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactCounterKeys = append(m.ExactCounterKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ExactCounterKeys[len(m.ExactCounterKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21300,6 +21365,37 @@ func (m *TxnParticipant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasTtl = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactCounterKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactCounterKeys = append(m.ExactCounterKeys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

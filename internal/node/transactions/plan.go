@@ -129,8 +129,7 @@ func (p *plan) mergeResults(prepared []*pb.Response) *pb.TxnPhase {
 	for mutationIndex, index := range p.partIndexes[len(p.txn.Conditions):] {
 		switch source := prepared[index]; p.txn.Mutations[mutationIndex].Kind {
 		case pb.Mutation_KIND_INCREMENT:
-			isKey := func(key []byte) bool { return bytes.Equal(key, p.txn.Mutations[mutationIndex].Key) }
-			if phase.WithheldCounterCount > 0 || slices.ContainsFunc(source.GetParticipant().GetCounterKeys(), isKey) {
+			if phase.WithheldCounterCount > 0 || isWithheld(source.GetParticipant(), p.txn.Mutations[mutationIndex].Key) {
 				phase.WithheldCounterCount++
 			}
 			if index != homeIndex {
@@ -146,5 +145,14 @@ func (p *plan) mergeResults(prepared []*pb.Response) *pb.TxnPhase {
 			recordCount++
 		}
 	}
+	for _, participant := range phase.Participants {
+		participant.ExactCounterKeys = nil // The decision does not need them.
+	}
 	return phase
+}
+
+// isWithheld reports whether participant, which may be nil, has reserved the increment of key beside others.
+func isWithheld(participant *pb.TxnParticipant, key []byte) bool {
+	isKey := func(other []byte) bool { return bytes.Equal(other, key) }
+	return slices.ContainsFunc(participant.GetCounterKeys(), isKey) && !slices.ContainsFunc(participant.GetExactCounterKeys(), isKey)
 }

@@ -33,11 +33,11 @@ func (n *testNode) reserveCounter(key string) {
 		}}
 		return execute(&pb.Request{Txn: txn})
 	}
-	require.Empty(n.t, prepare(1).Participant.CounterKeys)
+	require.False(n.t, isWithheld(prepare(1).Participant, []byte(key)))
 	require.True(n.t, isLocked(prepare(2)))
 	holder := prepare(3).Failure.LockHolders[0]
 	execute(&pb.Request{Resolution: pb.NewRelease(holder.Attempt, holder.Participant, pb.TxnCommit{})})
-	require.Len(n.t, prepare(2).Participant.CounterKeys, 1)
+	require.True(n.t, isWithheld(prepare(2).Participant, []byte(key)))
 }
 
 func TestCountersEndBeforeFirstReservedIncrement(t *testing.T) {

@@ -857,7 +857,9 @@ type TxnLock struct {
 	Min             *int64 `protobuf:"zigzag64,6,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max             *int64 `protobuf:"zigzag64,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	// It counts from the commit's ttl_base_micros. Cluster version 4.
-	TtlMs         uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// With MODE_RESERVED: the result has value, so no other increment may run while the attempt can still commit. Cluster version 4.
+	IsExact       bool `protobuf:"varint,9,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +948,13 @@ func (x *TxnLock) GetTtlMs() uint64 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *TxnLock) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
 }
 
 type TxnDecision struct {
@@ -2031,7 +2040,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\x12&\n" +
 	"\x0flog_time_micros\x18\x04 \x01(\x10R\rlogTimeMicros\x129\n" +
-	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\"\xc7\x02\n" +
+	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\"\xe2\x02\n" +
 	"\aTxnLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +
@@ -2040,7 +2049,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05delta\x18\x05 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x03min\x18\x06 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\x12\x15\n" +
-	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\"I\n" +
+	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\x12\x19\n" +
+	"\bis_exact\x18\t \x01(\bR\aisExact\"I\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_SHARED\x10\x00\x12\x11\n" +
 	"\rMODE_RESERVED\x10\x01\x12\f\n" +

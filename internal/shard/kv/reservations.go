@@ -7,11 +7,15 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
-// An increment under an exclusive lock has an exact value, but a key then takes one transaction for every two commits.
+// An increment that excludes all others has an exact value, but a key then takes one transaction for every two commits.
 // Reservations run side by side, but the value of one depends on undecided attempts, even on those that begin later.
-// So an increment takes a reservation only while its counter is contended, and the result then withholds its value.
+// So increments overlap only while their counter is contended, and the results then withhold their values.
+//
+// Otherwise a reservation is exact, and excludes the others. It does so only until its attempt can no longer commit: any
+// later increment then follows it in the serial order, if it has committed. So an unavailable home does not stop the counter.
 
 const (
 	// A counter is contended for contentionPeriod after two attempts have met the same lock, or their reservations have overlapped.
@@ -19,6 +23,8 @@ const (
 	contentionPeriod = time.Second
 	// maxContentionCount bounds a contentionTable. A counter that it forgets is found again within two transactions.
 	maxContentionCount = 1024
+	// exclusionMargin covers a home whose log time is behind that of the counter's shard.
+	exclusionMargin = 2 * time.Second
 )
 
 // contentionTable is a leader's own estimate, on which no result's correctness depends.
@@ -30,25 +36,35 @@ type counterContention struct {
 	endTime        ids.Timestamp
 }
 
-// observeContention reports whether the increment of key in phase should be reserved, if it can be.
+// observeContention reports whether the increment of key in phase should run beside others, if it can.
 func (e *Evaluator) observeContention(key hashedKey, phase *pb.TxnPhase) bool {
 	contention, now := e.contentions[key.hash], e.entry.LogTime
 	held, isLocked := e.txns.FindLock(key.key)
 	if !isLocked { // A commit takes no lock.
 		return phase.Kind == pb.TxnPhase_KIND_PREPARE && now < contention.endTime
 	}
-	holder, waiter, isReserved := held.Intent.Attempt.ID(), phase.Attempt.ID(), held.Mode == statepb.TxnLock_MODE_RESERVED
-	if isReserved || contention.holder == holder && contention.waiter != waiter {
+	holder, waiter, isShared := held.Intent.Attempt.ID(), phase.Attempt.ID(), admitsIncrements(held, now)
+	if isShared || contention.holder == holder && contention.waiter != waiter {
 		contention.endTime = now.Add(contentionPeriod)
 	}
 	if e.contentions == nil || len(e.contentions) >= maxContentionCount {
 		e.contentions = contentionTable{}
 	}
 	e.contentions[key.hash] = counterContention{holder, waiter, contention.endTime}
-	return isReserved
+	return isShared
 }
 
-// findReservations returns a lock for each increment that shares its key with those of other attempts.
+// admitsIncrements reports whether other reservations may join held. The age of the intent
+// counts as well as the attempt's deadline, which comes from the coordinator's clock.
+func admitsIncrements(held txntable.HeldLock, logTime ids.Timestamp) bool {
+	if !held.IsExact {
+		return held.Mode == statepb.TxnLock_MODE_RESERVED
+	}
+	startTime := max(held.Intent.Attempt.StartTime(), ids.Timestamp(held.Intent.LogTimeMicros))
+	return logTime.Sub(startTime) > pb.TxnAttemptLifetime+exclusionMargin
+}
+
+// findReservations returns a lock for each increment that may share its key with those of other attempts.
 // It must have a bound, be the only operation on its key, and involve no TTL.
 func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statepb.TxnLock) {
 	if write.phase.Kind == pb.TxnPhase_KIND_COMMIT && write.phase.MinVersion == 0 {
@@ -60,15 +76,18 @@ func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statep
 		if m.readsRecord() {
 			operandIndex++
 		}
-		if !m.hasMin && !m.hasMax || m.ttlMs != 0 || index < int(write.phase.ExactMutationCount) ||
-			write.countOperations(m.hashedKey) > 1 || !e.observeContention(m.hashedKey, write.phase) {
+		if !m.hasMin && !m.hasMax || m.ttlMs != 0 || index < int(write.phase.ExactMutationCount) || write.countOperations(m.hashedKey) > 1 {
+			continue
+		}
+		isExact := !e.observeContention(m.hashedKey, write.phase)
+		if isExact && (write.phase.Kind != pb.TxnPhase_KIND_PREPARE || e.isLocked(m.key) || !e.clusterVersion.Allows(ids.FeatureWithheldCounters)) {
 			continue
 		}
 		current := e.getRecord(m.hashedKey, &write.operands[operandIndex])
 		if len(current.value) > maxCounterBytes { // A release reads its counters again, and bypasses admission.
 			continue
 		}
-		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.delta}
+		lock := &statepb.TxnLock{Key: m.key, Mode: statepb.TxnLock_MODE_RESERVED, Delta: m.delta, IsExact: isExact}
 		if m.hasMin {
 			lock.Min = new(m.min)
 		}

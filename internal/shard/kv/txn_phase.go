@@ -143,6 +143,11 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	}
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
+	for _, lock := range intent.Locks {
+		if lock.IsExact {
+			response.Participant.ExactCounterKeys = append(response.Participant.ExactCounterKeys, lock.Key)
+		}
+	}
 	response.IntentBytes, response.CommitTime = uint32(intent.SizeVT()), e.newCommitTime(write)
 }
 

@@ -1,0 +1,46 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// The first attempt's home is unavailable, so its lock stays until the later ones have been released.
+func TestExactIncrementExcludesOthersOnlyUntilItsDeadline(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		s := newTestShard(t)
+		prepareIncrement := func(delta int64) (*pb.TxnAttempt, *pb.Response) {
+			txn := newIncrement("stock", delta)
+			txn.Mutations[0].Max = new(int64(10))
+			response := s.prepareTxn(txn)
+			return txn.Phase.Attempt, response
+		}
+		commitAttempt := func(attempt *pb.TxnAttempt, prepared *pb.Response, version uint64) {
+			require.Nil(t, s.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, pb.TxnCommit{Version: version})}).Failure)
+		}
+		firstAttempt, first := prepareIncrement(3)
+		require.Equal(t, []int64{3}, first.Counters)
+
+		s.now = s.now.Add(pb.TxnAttemptLifetime + exclusionMargin)
+		_, early := prepareIncrement(4)
+		require.True(t, early.Failure.IsLocked(), "the first attempt may still commit")
+
+		s.now = s.now.Add(time.Second)
+		secondAttempt, second := prepareIncrement(4)
+		require.Nil(t, second.Failure)
+		require.Len(t, second.Participant.CounterKeys, 1)
+		require.Empty(t, second.Participant.ExactCounterKeys)
+		commitAttempt(secondAttempt, second, second.Version)
+		_, excess := prepareIncrement(4)
+		require.True(t, excess.Failure.IsLocked(), "the bound holds only if the first attempt has aborted")
+
+		commitAttempt(firstAttempt, first, map[bool]uint64{true: first.Version}[isCommitted])
+		record := s.get("stock")
+		require.Equal(t, map[bool]string{false: "4", true: "7"}[isCommitted], string(record.Value))
+		require.Greater(t, record.Version, first.Version, "the first result's version stands for the value 3")
+	}
+}
