@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // The link between the two leaders drops only forwards and their replies, so no election hides the fault.
@@ -52,4 +54,25 @@ func TestLockIsResolvedOnNearlyFullDisks(t *testing.T) {
 		s.Positive(s.leader.Node().GetTxnStats().LockCount + s.other.Node().GetTxnStats().LockCount)
 		s.requireOwner(rightSeat, map[bool]string{true: "first"}[isCommitted])
 	})
+}
+
+// The home's voters have 8 MiB free, so it cannot log the abort of an attempt whose coordinator has died.
+func TestKnownBugHomeWithoutDiskSpaceKeepsLocks(t *testing.T) {
+	t.Parallel()
+	s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+	homeID, voters := s.FindRoute(homeSeat).Shard.Id, []*Machine{s.addNode(), s.addNode(), s.addNode()}
+	for index, source := range []*Machine{s.follower, s.other, s.leader} {
+		s.moveReplica(homeID, source, voters[index])
+	}
+	s.prepareTxn(newFullCheckout())
+	s.follower.Kill()
+	for _, m := range voters {
+		m.FillDisk(8 << 20)
+	}
+	s.RunFor(1500 * time.Millisecond)
+	failure := s.waitForResponse(&s.sendTxn(s.leader, NewGet(rightSeat)).Operation).Failure
+	if failure != nil {
+		s.Contains(failure.Message, fmt.Sprint("waits for free disk space in shard ", homeID))
+	}
+	knownbugs.ExpectFailure(t, "HANG-77", failure != nil, "a read of a locked seat in a healthy shard ended with: "+failure.GetMessage())
 }

@@ -36,6 +36,8 @@ type blocker struct {
 	// resolutionStart is zero until the first resolution.
 	resolutionStart time.Duration
 	isResolving     bool
+	// isDiskFull is set if the last resolution failed for lack of disk space.
+	isDiskFull bool
 	// At compactionLength, suspensions drops those that have ended.
 	compactionLength int
 	cancelTimer      func()
@@ -124,7 +126,8 @@ func (w *LockWaiter) resolveIfDue(b *blocker) {
 	}
 	b.isResolving, b.resolutionStart = true, cmp.Or(b.resolutionStart, w.sender.Runtime.Elapsed())
 	w.sender.resolveHolder(b.holder, func(response *pb.Response) {
-		if b.isResolving = false; isApplied(response) {
+		b.isResolving, b.isDiskFull = false, response.Failure.GetReason() == pb.Failure_REASON_DISK_FULL
+		if isApplied(response) {
 			w.removeBlocker(b)
 		}
 	})

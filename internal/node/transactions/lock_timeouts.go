@@ -20,6 +20,8 @@ const (
 	unresolvedRetryDelayMs = 500
 )
 
+const silentHomeSuffix = ", which does not answer and may have lost its majority"
+
 var lockTimeout = &pb.Failure{
 	Reason: pb.Failure_REASON_OVERLOADED, Transient: true, LockTimeout: true, Message: "a key stayed locked by unfinished transactions",
 }
@@ -37,11 +39,14 @@ func (w *LockWaiter) findUnresolved(c *waitingCall, minDuration time.Duration) *
 // describeTimeout names no key beyond the request's partition, because the caller may not be allowed to read it.
 func (w *LockWaiter) describeTimeout(c *waitingCall) *pb.Failure {
 	if b := w.findUnresolved(c, maxResolutionTime); b != nil {
-		return newUnresolvedFailure(b.holder.Participant.Key,
-			fmt.Sprintf("waits for shard %d", w.sender.FindShard(b.holder.Attempt.Home)))
+		cause := "waits for shard %d" + silentHomeSuffix
+		if b.isDiskFull {
+			cause = "waits for free disk space in shard %d, or in its own"
+		}
+		return newUnresolvedFailure(b.holder.Participant.Key, fmt.Sprintf(cause, w.sender.FindShard(b.holder.Attempt.Home)))
 	}
 	if c.orderKey != nil && w.sender.Runtime.Elapsed()-c.startTime >= maxLockAge+maxResolutionTime {
-		return newUnresolvedFailure(c.orderKey, "is watched, and waits for the home of an earlier one")
+		return newUnresolvedFailure(c.orderKey, "is watched, and waits for the home of an earlier one"+silentHomeSuffix)
 	}
 	return lockTimeout
 }
@@ -49,6 +54,6 @@ func (w *LockWaiter) describeTimeout(c *waitingCall) *pb.Failure {
 func newUnresolvedFailure(key []byte, cause string) *pb.Failure {
 	failure := lockTimeout.CloneVT()
 	failure.LockedPartition, failure.RetryDelayMs = bytes.Clone(keys.Partition(key)), unresolvedRetryDelayMs
-	failure.Message += fmt.Sprintf(": partition %.100q %s, which does not answer and may have lost its majority", failure.LockedPartition, cause)
+	failure.Message += fmt.Sprintf(": partition %.100q %s", failure.LockedPartition, cause)
 	return failure
 }
