@@ -126,7 +126,7 @@ func (c *txnChecker) checkWrites(putsByValue map[string][]keyVersion) {
 	}
 }
 
-// checkExactCounters covers every value that a result holds. Only a transaction across partitions may withhold one.
+// checkExactCounters covers every value that a result holds. Only a transaction across partitions may withhold one, and none that it also gets.
 func (c *txnChecker) checkExactCounters(index int) {
 	call := c.calls[index]
 	for position, increment := range call.listMutations(pb.Mutation_KIND_INCREMENT) {
@@ -134,11 +134,9 @@ func (c *txnChecker) checkExactCounters(index int) {
 		if position < len(call.response.Counters) {
 			value := strconv.AppendInt(nil, call.response.Counters[position], 10)
 			c.checkValue(call, &pb.Record{Key: increment.Key, Version: call.response.Version, Value: value})
-		} else if position == len(call.response.Counters) {
-			c.checkCondition(!hasGet && call.request.NeedsCoordinator(), "%v withholds the value of %q", call, increment.Key)
-		}
-		if hasGet || position < len(call.response.Counters) {
 			c.writers[keyVersion{string(increment.Key), call.response.Version}] = index
+		} else {
+			c.checkCondition(!hasGet && call.request.NeedsCoordinator(), "%v withholds the value of %q", call, increment.Key)
 		}
 	}
 }
