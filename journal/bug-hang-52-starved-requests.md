@@ -27,4 +27,4 @@ Without the 250 ms limit, a queue for one exclusive lock is served strictly in o
 | **An attempt that has got its last lock commits, even just past its expiry** | 70 | 176 | |
 | A prepare that times out passes its claim on too; not kept | 51 | 115 | |
 
-The first guess, that the age aborted each new holder, explained little. The head of a standing queue has always just expired at its coordinator, which aborted it as soon as it had the lock. At 30 times the key's capacity, the result is still below v0.5.0's. `TestStandingQueueForOneKeyKeepsCommitting` and `TestOnlyExclusiveLockPassesClaimsOn` cover the two changes.
+The first guess, that the age aborted each new holder, explained little. The head of a standing queue has always just expired at its coordinator, which aborted it as soon as it had the lock. At 30 times the key's capacity, the result is still below v0.5.0's. Through one Go client, a review measured 228 against 187 at 4,000/s offered, in single runs. Refusing the prepares of a long queue that had under a quarter of their wait left gave 204, and was not kept. `TestStandingQueueForOneKeyKeepsCommitting` and `TestOnlyExclusiveLockPassesClaimsOn` cover the two changes.

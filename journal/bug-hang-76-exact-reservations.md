@@ -1,6 +1,6 @@
 # HANG-76: one unavailable home stopped a quiet counter
 
-**Found by** a model's review of [LOSS-81](bug-loss-81-withheld-counters.md)'s fix, before its release. Half of 20 checkouts a second had their home in a shard that lost its majority. All checkouts of their counter were then rejected for as long as that lasted, also those whose shards were healthy. v0.5.0 kept selling.
+**Found by** a model's review of [LOSS-81](bug-loss-81-withheld-counters.md)'s fix, before its release. Half of 20 checkouts a second had their home in a shard that lost its majority. All checkouts of their counter were then rejected for as long as that lasted, also those whose shards were healthy. That showed in about half of the runs; in the others, the counter happened to be contended. v0.5.0 kept selling.
 
 **Cause.** An uncontended bounded increment took an exclusive lock, for the sake of an exact value. Only its home can resolve that lock.
 
