@@ -63,6 +63,8 @@ type mockNode struct {
 	hybridTime        atomic.Int64
 	// isForeign makes the node one of another cluster.
 	isForeign atomic.Bool
+	// minDirectRate is the request rate below which a client must use its gateways.
+	minDirectRate atomic.Uint32
 }
 
 // exchange is one attempt as a node received it.
@@ -143,7 +145,7 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
 		batch.ClusterTimeMicros = mockClusterTime.Add(time.Duration(n.clockError.Load())).UnixMicro()
-		batch.HybridTimeMicros = n.hybridTime.Load()
+		batch.HybridTimeMicros, batch.MinDirectRate = n.hybridTime.Load(), n.minDirectRate.Load()
 		if batch.ClusterTimeUnconfirmed = n.isTimeUnconfirmed.Load(); !n.paused.Load() {
 			_ = conn.Send(batch) // The client may have gone.
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,10 @@ type stalledFixture struct {
 	awaitsLeaderQueries bool
 }
 
-func newStalledFixture(t *testing.T) *stalledFixture {
+func newStalledFixture(t *testing.T) *stalledFixture { return newStalledFixtureWithLeader(t, 0) }
+
+// newStalledFixtureWithLeader makes node 0 the client's gateway, unless leaderIndex is 0.
+func newStalledFixtureWithLeader(t *testing.T, leaderIndex int) *stalledFixture {
 	frozenClockTime.Store(int64(readClock()))
 	t.Cleanup(func() { frozenClockTime.Store(0) })
 	attempts := make(chan exchange, 16*stalledWriteCount)
@@ -37,6 +41,11 @@ func newStalledFixture(t *testing.T) *stalledFixture {
 		attempts <- e
 		return nil
 	})
+	if leaderIndex != 0 {
+		for _, node := range cluster.nodes {
+			node.minDirectRate.Store(math.MaxUint32)
+		}
+	}
 	f := &stalledFixture{testClient: cluster.connect(Config{AttemptTimeout: time.Second}), t: t, cluster: cluster}
 	for _, node := range cluster.nodes[1:] {
 		address := node.listener.Addr().String()
@@ -45,7 +54,7 @@ func newStalledFixture(t *testing.T) *stalledFixture {
 		require.NoError(t, f.addInitialConnection(address, socket))
 	}
 	f.mutex.Lock()
-	f.selector.LearnRoute(cluster.newRoute(2, 1, "", "", 0))
+	f.selector.LearnRoute(cluster.newRoute(2, 1, "", "", leaderIndex))
 	f.unlock()
 	for range stalledWriteCount {
 		f.results = append(f.results, submitPut(f.testClient, "a"))

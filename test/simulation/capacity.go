@@ -57,8 +57,13 @@ func (m *Machine) sampleResources() signals.Resources {
 	resources.RunQueueDelay, resources.CoreUtilization = m.queues.cpu.takeSample(now)
 	resources.DiskWait, resources.DiskUtilization = m.queues.disk.takeSample(now)
 	m.queues.diskUtilization = resources.DiskUtilization
-	resources.CPUUtilization = max(m.CPUUtilization, resources.CoreUtilization)
+	ownUtilization := resources.CoreUtilization * (1 - m.ForeignCPUShare)
+	resources.CPUUtilization, resources.CoreUtilization = max(m.CPUUtilization, ownUtilization), ownUtilization+m.ForeignCPUShare
 	return resources
+}
+
+func (m *Machine) getCPUBytesPerSecond() float64 {
+	return m.cluster.capacity.CPUBytesPerSecond * (1 - m.ForeignCPUShare)
 }
 
 // SetCapacity delays replicas' messages, snapshots and the requests of SendWithCost. Other messages are free.
@@ -72,10 +77,10 @@ func (c *Cluster) SetCapacity(capacity Capacity) *Filter {
 		now, byteCount, from, to := c.Elapsed(), float64(len(packet.data)), &packet.From.queues, &packet.To.queues
 		delay := from.network.addWork(now, byteCount, capacity.NetworkBytesPerSecond)
 		if isSnapshot {
-			delay = max(delay, from.cpu.addWork(now, byteCount/20, capacity.CPUBytesPerSecond),
+			delay = max(delay, from.cpu.addWork(now, byteCount/20, packet.From.getCPUBytesPerSecond()),
 				to.snapshots.addWork(now, byteCount, capacity.DiskBytesPerSecond*max(1-to.diskUtilization, 0.1)))
 		} else { // Entries go before requests, which so bear their wait.
-			to.cpu.addWork(now, byteCount, capacity.CPUBytesPerSecond)
+			to.cpu.addWork(now, byteCount, packet.To.getCPUBytesPerSecond())
 			to.disk.addWork(now, 2*byteCount, capacity.DiskBytesPerSecond)
 		}
 		if delay > 0 {
@@ -89,7 +94,7 @@ func (c *Cluster) SetCapacity(capacity Capacity) *Filter {
 func (m *Machine) SendWithCost(request *pb.Request, done func(*pb.Response)) {
 	c, q := m.cluster, &m.queues
 	q.requests = append(q.requests, func() {
-		q.cpu.addWork(c.Elapsed(), 3*float64(request.SizeVT()), c.capacity.CPUBytesPerSecond)
+		q.cpu.addWork(c.Elapsed(), 3*float64(request.SizeVT()), m.getCPUBytesPerSecond())
 		q.disk.addWork(c.Elapsed(), 2*float64(request.SizeVT()), c.capacity.DiskBytesPerSecond)
 		m.Send(request, done)
 	})

@@ -36,6 +36,8 @@ type Machine struct {
 	Disk *sim.Disk
 	// CPUUtilization is what the node reads as its own. It slows nothing.
 	CPUUtilization float64
+	// ForeignCPUShare is the part of Capacity.CPUBytesPerSecond that other processes take. It must be below 1.
+	ForeignCPUShare float64
 	// MaxClusterVersion is that of the release which the next start runs.
 	MaxClusterVersion ids.ClusterVersion
 	// JoinAddresses are those of the next start. An empty disk joins without them.

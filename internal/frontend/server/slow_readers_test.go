@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"net"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestSlowReadersLeaveRoomForAnotherClient(t *testing.T) {
@@ -16,6 +18,13 @@ func TestSlowReadersLeaveRoomForAnotherClient(t *testing.T) {
 		require.True(t, other.unsent.HasRoom(pb.MaxSnapshotReadBytes), "a scan beside %d readers", readerCount)
 		require.True(t, other.unsent.CanKeep(pb.MaxValueBytes/2), "a large get beside %d readers", readerCount)
 	}
+}
+
+// Fifty unread responses of 1 MB exceed the pool, whose overdraft keeps only smaller ones.
+func TestKnownBugSlowReadersLeaveNoRoomForLargestGet(t *testing.T) {
+	require.True(t, addSlowReaders(t, 0).unsent.CanKeep(pb.MaxValueBytes))
+	canKeep := addSlowReaders(t, 50).unsent.CanKeep(pb.MaxValueBytes)
+	knownbugs.ExpectFailure(t, "LOAD-50", !canKeep, fmt.Sprint("room for another client's get of 1 MiB beside 50 slow readers: ", canKeep))
 }
 
 // addSlowReaders lets steady readers of large records take all the memory that they can, and returns another connection.
