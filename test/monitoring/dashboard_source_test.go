@@ -23,6 +23,8 @@ const (
 type fakeSource struct {
 	isPaused     atomic.Bool
 	listingCount atomic.Int64
+	// hasEarlierShard adds a shard before all others.
+	hasEarlierShard atomic.Bool
 }
 
 func startFakeDashboard(t *testing.T) (*fakeSource, string) {
@@ -62,6 +64,9 @@ func (s *fakeSource) ListShards(context.Context, *pb.ListShardsRequest) (*pb.Lis
 	}
 	for index := range uint64(unavailableShardCount) {
 		shards = append(shards, &pb.ShardStatus{Route: newRoute(firstUnavailableShardID+index, "stopped", ""), UnavailableReason: "no leader"})
+	}
+	if s.hasEarlierShard.Load() {
+		shards = append([]*pb.ShardStatus{{Route: newRoute(40, "", spacedKey)}}, shards...)
 	}
 	return &pb.ListShardsResponse{Shards: shards}, nil
 }

@@ -78,7 +78,7 @@ func TestDashboardDuringOutage(t *testing.T) {
 	require.Equal(t, true, page.evaluateScript(`(([start, end]) => start.getBoundingClientRect().right <= end.getBoundingClientRect().left)(
 		document.querySelectorAll("#busiest-shards tbody tr:last-child code"))`), "the range of right-to-left keys starts on the left")
 
-	page.waitForText("#plots", "Requests/s at 01:00:00: writes 60,000", "p99 at 01:00:00: writes 32 ms")
+	page.waitForText("#plots", "Served requests/s at 01:00:00 UTC: writes at least 60,000", "p99 of served requests at 01:00:00 UTC: writes 32 ms (partial)")
 	page.waitForText("#history-notes", "did not answer: 8")
 	require.Equal(t, []any{"M600.0 0V100", "M300.0 0V100"},
 		page.evaluateScript(`["cutover", "event"].flatMap(name => [...document.querySelectorAll("figure:first-child ." + name)].map(e => e.getAttribute("d")))`))
@@ -92,7 +92,7 @@ func TestDashboardDuringOutage(t *testing.T) {
 	page.pressKey("ArrowRight", 39, "")
 	page.pressKey("Enter", 13, "\r")
 	page.waitForText("#selected-shard", "Shard 3 [", "unknown writes/s")
-	page.waitForText("#plots", "writes 6,000")
+	page.waitForText("#plots", "writes at least 6,000")
 	require.EqualValues(t, 0, page.evaluateScript(`document.querySelectorAll("path.event").length`), "the move is that of another shard")
 
 	source.isPaused.Store(true)
@@ -104,15 +104,15 @@ func TestDashboardDuringOutage(t *testing.T) {
 func TestDashboardOnPhone(t *testing.T) {
 	_, address := startFakeDashboard(t)
 	page := openPage(t, address, phoneWidth)
-	page.waitForText("body", "64 shards", "writes 60,000")
+	page.waitForText("body", "64 shards", "writes at least 60,000")
 	require.EqualValues(t, phoneWidth, page.evaluateScript("document.documentElement.scrollWidth"))
 	require.EqualValues(t, 1, page.evaluateScript(`document.querySelector("#ended-splits code").getClientRects().length`), "a key of 22 characters takes one line")
 
 	page.tapElement("#heat-map :first-child")
 	page.waitForText("#selected-shard", "Shard 2 [", strconv.Quote(spacedKey))
-	page.waitForText("#plots", "writes 6,000")
+	page.waitForText("#plots", "writes at least 6,000")
 	page.tapElement("figure svg")
-	page.waitForText("#plots", "Requests/s at 00:52:")
+	page.waitForText("#plots", "Served requests/s at 00:52:")
 	page.tapElement("button[type=reset]")
-	page.waitForText("#plots", "writes 60,000")
+	page.waitForText("#plots", "writes at least 60,000")
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/latency"
 	"github.com/finchline/splitkv/internal/protocol/enumname"
@@ -18,6 +19,7 @@ import (
 
 const (
 	maxListedEvents = 1000
+	// maxMarkedEvents does not count splits and merges, which all have a mark.
 	maxMarkedEvents = 200
 )
 
@@ -32,15 +34,19 @@ type history struct {
 	CompleteSince int64    `json:"completeSince,omitempty"`
 	MissingNodes  []uint64 `json:"missingNodes,omitempty"`
 	EventsUnknown bool     `json:"eventsUnknown,omitempty"`
+	// EventsOmitted says that a limit has left out older events.
+	EventsOmitted bool `json:"eventsOmitted,omitempty"`
 }
 
 // point describes the interval that ends at Time. A p99 is in milliseconds, and absent without requests.
 type point struct {
-	Time      int64   `json:"time"`
-	WriteRate float64 `json:"writeRate"`
-	ReadRate  float64 `json:"readRate"`
-	WriteP99  float64 `json:"writeP99,omitempty"`
-	ReadP99   float64 `json:"readP99,omitempty"`
+	Time int64 `json:"time"`
+	// IsPartial says that a node's requests may be missing. A rate is then a lower bound, and absent if that is zero.
+	IsPartial bool     `json:"isPartial,omitempty"`
+	WriteRate *float64 `json:"writeRate,omitempty"`
+	ReadRate  *float64 `json:"readRate,omitempty"`
+	WriteP99  float64  `json:"writeP99,omitempty"`
+	ReadP99   float64  `json:"readP99,omitempty"`
 }
 
 type event struct {
@@ -82,13 +88,50 @@ func loadHistory(ctx context.Context, source Source, span keys.Range) (*history,
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	h := &history{EndTime: recorded.TimeMicros / 1000, MissingNodes: recorded.MissingNodeIds, EventsUnknown: cmp.Or(eventsErr, splitErr) != nil}
+	h := &history{
+		EndTime: recorded.TimeMicros / 1000, MissingNodes: recorded.MissingNodeIds,
+		EventsUnknown: cmp.Or(eventsErr, splitErr) != nil,
+	}
 	h.StartTime = h.EndTime - latency.Retention.Milliseconds()
 	h.addPoints(recorded)
-	h.addEvents(events.GetEvents(), splits.GetSplits(), func(shardID uint64) bool {
-		return shardID == 0 || len(span.Start)+len(span.End) == 0 || slices.Contains(recorded.ShardIds, shardID)
-	})
+	selected := selection{span: span, shardIDs: map[uint64]bool{}}
+	for _, shardID := range recorded.ShardIds {
+		selected.shardIDs[shardID] = true
+	}
+	selectedSplits := selected.selectSplits(splits.GetSplits())
+	h.addEvents(events.GetEvents(), selected)
+	h.addSplits(selectedSplits)
+	slices.SortStableFunc(h.Events, func(a, b event) int { return cmp.Compare(b.Time, a.Time) })
 	return h, nil
+}
+
+// selection has the shards whose events belong to the history of span.
+type selection struct {
+	span     keys.Range
+	shardIDs map[uint64]bool
+}
+
+func (s selection) hasShard(shardID uint64) bool {
+	return shardID == 0 || len(s.span.Start)+len(s.span.End) == 0 || s.shardIDs[shardID]
+}
+
+// selectSplits takes splits newest first, and adds the parents of those that it returns.
+// Only its former leaders have a parent's history, and they may have restarted.
+func (s selection) selectSplits(splits []*pb.Split) (selected []*pb.Split) {
+	for _, split := range splits {
+		parentIDs := []uint64{split.ParentId}
+		for _, parent := range split.Parents {
+			parentIDs = append(parentIDs, parent.Id)
+		}
+		if slices.ContainsFunc(parentIDs, s.hasShard) || slices.ContainsFunc(split.ListKeys(), s.span.Contains) ||
+			slices.ContainsFunc(split.ListChildIDs(), func(id ids.ShardID) bool { return s.shardIDs[uint64(id)] }) {
+			selected = append(selected, split)
+			for _, parentID := range parentIDs {
+				s.shardIDs[parentID] = true
+			}
+		}
+	}
+	return selected
 }
 
 // addPoints omits the open interval, and those before anything is known.
@@ -101,10 +144,16 @@ func (h *history) addPoints(recorded *pb.GetLatencyHistoryResponse) {
 	getP99 := func(counts []uint64) float64 { return 1000 * latency.EstimateQuantile(counts, 0.99).Seconds() }
 	for start := max(knownSince, 1000*h.StartTime) / step * step; start+step <= recorded.TimeMicros; start += step {
 		writes, reads := byStart[start].GetWriteCounts(), byStart[start].GetReadCounts()
+		isPartial := len(recorded.MissingNodeIds) > 0 || start < recorded.CompleteSinceMicros
+		getRate := func(counts []uint64) *float64 {
+			if count := latency.SumCounts(counts); count > 0 || !isPartial {
+				return new(float64(count) / seconds)
+			}
+			return nil
+		}
 		h.Points = append(h.Points, point{
-			Time:      (start + step) / 1000,
-			WriteRate: float64(latency.SumCounts(writes)) / seconds, WriteP99: getP99(writes),
-			ReadRate: float64(latency.SumCounts(reads)) / seconds, ReadP99: getP99(reads),
+			Time: (start + step) / 1000, IsPartial: isPartial,
+			WriteRate: getRate(writes), WriteP99: getP99(writes), ReadRate: getRate(reads), ReadP99: getP99(reads),
 		})
 	}
 	if len(h.Points) > 0 && 1000*h.Points[0].Time < recorded.CompleteSinceMicros {
@@ -112,8 +161,12 @@ func (h *history) addPoints(recorded *pb.GetLatencyHistoryResponse) {
 	}
 }
 
-func (h *history) addEvents(events []*pb.Event, splits []*pb.Split, isSelected func(shardID uint64) bool) {
-	for _, logged := range events {
+// addEvents takes events oldest first, and must precede addSplits.
+func (h *history) addEvents(events []*pb.Event, selected selection) {
+	for _, logged := range slices.Backward(events) {
+		if logged.BeginTimeMicros/1000 < h.StartTime || !selected.hasShard(logged.ShardId) {
+			continue
+		}
 		text := fmt.Sprintf("%s (%s): %s", logged.Action, logged.Actor, logged.Outcome)
 		if logged.ShardId != 0 {
 			text = fmt.Sprintf("shard %d: %s", logged.ShardId, text)
@@ -121,19 +174,19 @@ func (h *history) addEvents(events []*pb.Event, splits []*pb.Split, isSelected f
 		if logged.Reason != "" {
 			text += "; reason: " + logged.Reason
 		}
-		if isSelected(logged.ShardId) {
-			h.Events = append(h.Events, event{Time: logged.BeginTimeMicros / 1000, Text: text})
-		}
+		h.Events = append(h.Events, event{Time: logged.BeginTimeMicros / 1000, Text: text})
 	}
+	h.EventsOmitted = len(h.Events) > maxMarkedEvents || len(events) == maxListedEvents && events[0].BeginTimeMicros/1000 >= h.StartTime
+	h.Events = h.Events[:min(len(h.Events), maxMarkedEvents)]
+}
+
+func (h *history) addSplits(splits []*pb.Split) {
 	for _, ended := range splits {
-		if isSelected(ended.ParentId) || slices.ContainsFunc(ended.Parents, func(parent *pb.Split_Parent) bool { return isSelected(parent.Id) }) {
+		if ended.EndTimeMicros/1000 >= h.StartTime {
 			h.Events = append(h.Events, event{
 				Time: ended.EndTimeMicros / 1000, IsCutover: ended.State == pb.Split_STATE_COMPLETED,
 				Text: fmt.Sprintf("shard %d: %s %d %s", ended.ParentId, ended.GetNoun(), ended.Id, enumname.Format(ended.State)),
 			})
 		}
 	}
-	h.Events = slices.DeleteFunc(h.Events, func(e event) bool { return e.Time < h.StartTime })
-	slices.SortStableFunc(h.Events, func(a, b event) int { return cmp.Compare(b.Time, a.Time) })
-	h.Events = h.Events[:min(len(h.Events), maxMarkedEvents)]
 }

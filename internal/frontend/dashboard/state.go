@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -71,10 +73,12 @@ type shard struct {
 }
 
 type hotPartition struct {
-	Partition   string  `json:"partition"`
-	ShardID     uint64  `json:"shardID"`
-	Share       float64 `json:"share"`
-	RequestRate float64 `json:"requestRate"`
+	Partition   string   `json:"partition"`
+	ShardID     uint64   `json:"shardID"`
+	Share       float64  `json:"share"`
+	RequestRate *float64 `json:"requestRate"`
+	// rank is RequestRate, or infinite if that is unknown.
+	rank float64
 }
 
 type split struct {
@@ -87,7 +91,7 @@ type split struct {
 	State         string        `json:"state"`
 	AbortReason   string        `json:"abortReason"`
 	Unavailable   string        `json:"unavailable,omitempty"`
-	Seconds       float64       `json:"seconds"`
+	Seconds       *float64      `json:"seconds"`
 	Replicas      []progress    `json:"replicas"`
 }
 
@@ -144,7 +148,7 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 	for _, status := range shards.Shards {
 		s.addShard(status, runningByParent)
 	}
-	slices.SortStableFunc(s.HotPartitions, func(a, b hotPartition) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
+	slices.SortStableFunc(s.HotPartitions, func(a, b hotPartition) int { return cmp.Compare(b.rank, a.rank) })
 	s.HotPartitions = s.HotPartitions[:min(len(s.HotPartitions), maxHotPartitions)]
 	slices.SortStableFunc(ended, func(a, b *pb.Split) int { return cmp.Compare(b.EndTimeMicros, a.EndTimeMicros) })
 	for _, record := range ended[:min(len(ended), maxEndedSplits)] {
@@ -201,10 +205,12 @@ func (s *state) addShard(status *pb.ShardStatus, recordedSplits map[uint64]*pb.S
 		s.RunningSplits = append(s.RunningSplits, running)
 	}
 	for _, hot := range load.GetHotPartitions() {
-		s.HotPartitions = append(s.HotPartitions, hotPartition{
-			Partition: quoteKey(hot.Partition), ShardID: added.ID, Share: hot.Share,
-			RequestRate: hot.Share * (load.WritesPerSecond + load.ReadsPerSecond),
-		})
+		partition := hotPartition{Partition: quoteKey(hot.Partition), ShardID: added.ID, Share: hot.Share, rank: math.Inf(1)}
+		if added.WriteRate != nil {
+			partition.rank = hot.Share * (load.WritesPerSecond + load.ReadsPerSecond)
+			partition.RequestRate = new(partition.rank)
+		}
+		s.HotPartitions = append(s.HotPartitions, partition)
 	}
 }
 
@@ -217,8 +223,8 @@ func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 	if record.IsMerge() {
 		s.RightParentID = record.Parents[1].Id
 	}
-	if record.BeginTimeMicros != 0 {
-		s.Seconds = float64(max(0, record.EndTimeMicros-record.BeginTimeMicros)) / 1e6
+	if record.BeginTimeMicros != 0 && record.EndTimeMicros != 0 {
+		s.Seconds = new(float64(max(0, record.EndTimeMicros-record.BeginTimeMicros)) / 1e6)
 	}
 	for _, replica := range replicas {
 		s.Replicas = append(s.Replicas, progress{
@@ -231,11 +237,11 @@ func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 	return s
 }
 
-// quoteKey escapes what is not printable, as the command line does.
+// quoteKey escapes what is not printable, as the command line does. A checksum tells truncated keys apart.
 func quoteKey(key []byte) string {
 	quoted := fmt.Sprintf("%.*q", maxKeyRunes, key)
 	if utf8.RuneCount(key) > maxKeyRunes {
-		quoted += "…"
+		quoted += fmt.Sprintf("… (CRC %08x)", crc32.ChecksumIEEE(key))
 	}
 	return quoted
 }

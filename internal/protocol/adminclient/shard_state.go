@@ -9,23 +9,26 @@ import (
 
 // DescribeShardState returns what a shard is doing, and why.
 func DescribeShardState(status *pb.ShardStatus) string {
-	var saturation string
+	var problems string
 	if resource := status.Load.GetSaturatedResource(); resource != pb.Resource_RESOURCE_UNSPECIFIED {
-		saturation = "; saturates the " + FormatResource(resource)
+		problems = "; saturates the " + FormatResource(resource)
+	}
+	if status.Degraded {
+		problems += "; degraded: a voter is down or catching up"
 	}
 	switch {
 	case status.UnavailableReason != "":
 		return "unavailable: " + status.UnavailableReason
 	case status.Split.GetState() == pb.Split_STATE_RUNNING && status.Split.IsMerge():
-		return fmt.Sprintf("merging (merge %d)%s", status.Split.Id, saturation)
+		return fmt.Sprintf("merging (merge %d)%s", status.Split.Id, problems)
 	case status.Split.GetState() == pb.Split_STATE_RUNNING:
-		return fmt.Sprintf("splitting (split %d)%s", status.Split.Id, saturation)
+		return fmt.Sprintf("splitting (split %d)%s", status.Split.Id, problems)
 	case status.Moving:
-		return "moving" + saturation
+		return "moving" + problems
 	case status.SplitDeclinedReason != "":
-		return "serving" + saturation + "; not split: " + status.SplitDeclinedReason
+		return "serving" + problems + "; not split: " + status.SplitDeclinedReason
 	}
-	return "serving" + saturation
+	return "serving" + problems
 }
 
 // FormatResource returns "-" for an unspecified resource.

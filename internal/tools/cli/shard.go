@@ -89,8 +89,11 @@ func newShardListCommand(options *globalOptions) *cobra.Command {
 			slices.SortStableFunc(listing.Shards, func(a, b *pb.ShardStatus) int {
 				return cmp.Compare(getRank(b.Load), getRank(a.Load))
 			})
-			if limit > 0 {
-				listing.Shards = listing.Shards[:min(limit, uint(len(listing.Shards)))]
+			if limit > 0 && limit < uint(len(listing.Shards)) {
+				if order != "key" && slices.ContainsFunc(listing.Shards[limit:], hasUnknownRates) {
+					fmt.Fprintln(command.ErrOrStderr(), "--limit omits shards whose load is unknown, and may be higher.")
+				}
+				listing.Shards = listing.Shards[:limit]
 			}
 			return options.printResult(command, listing, func(output io.Writer) {
 				if printShardTable(output, listing.Shards...); len(arguments) > 0 && len(listing.Shards) == 1 {
@@ -126,10 +129,22 @@ func printShardTable(output io.Writer, shards ...*pb.ShardStatus) {
 		if hot := load.GetHotPartitions(); len(hot) > 0 {
 			hottest = quoteKey(hot[0].Partition) + " " + formatPercent(hot[0].Share)
 		}
-		printRow(output, shard.GetId(), keyRange, status.GetRoute().GetLeaderNodeId(), formatReplicas(shard),
-			int64(load.GetWritesPerSecond()), int64(load.GetReadsPerSecond()),
-			humanize.IBytes(load.GetDiskBytes()), hottest, adminclient.DescribeShardState(status))
+		var leader, writeRate, readRate any = status.GetRoute().GetLeaderNodeId(), int64(load.GetWritesPerSecond()), int64(load.GetReadsPerSecond())
+		size := humanize.IBytes(load.GetDiskBytes())
+		if hasUnknownRates(status) {
+			writeRate, readRate = unknownValue, unknownValue
+		}
+		if status.UnavailableReason != "" {
+			leader, size, hottest = unknownValue, unknownValue, unknownValue
+		}
+		printRow(output, shard.GetId(), keyRange, leader, formatReplicas(shard), writeRate, readRate, size, hottest, adminclient.DescribeShardState(status))
 	}
+}
+
+const unknownValue = "unknown"
+
+func hasUnknownRates(status *pb.ShardStatus) bool {
+	return status.UnavailableReason != "" || status.Load.GetUnmeasured()
 }
 
 func formatReplicas(shard *pb.Shard) string {

@@ -23,12 +23,13 @@ const describeShard = (shard) => (shard.unavailable ? shard.state :
 
 /** @type {(currentShards: Shard[]) => void} */
 export function renderHeatMap(currentShards) {
+  const focused = shards[[...heatMap.children].indexOf(document.activeElement)];
   shards = currentShards;
   const selected = shards.find((shard) => shard.id === selectedID);
   const isDense = heatMap.classList.toggle("dense", shards.length > MAX_LABELED_CELLS);
   setContent("heat-map", shards.map((shard) => createElement("button", {
     className: [
-      "cell", `heat-${HEAT_THRESHOLDS.filter((threshold) => getRequestRate(shard) >= threshold).length}`,
+      "cell", shard.writeRate === null ? "unmeasured" : `heat-${HEAT_THRESHOLDS.filter((threshold) => getRequestRate(shard) >= threshold).length}`,
       ...["unavailable", "degraded", "splitting"].filter((flag) => shard[flag]),
     ].join(" "),
     // The map is one tab stop, and the arrow keys move within it.
@@ -36,6 +37,9 @@ export function renderHeatMap(currentShards) {
     ariaPressed: String(shard === selected),
     title: `Shard ${shard.id} [\u2066${shard.start}\u2069, \u2066${shard.end}\u2069)\n${describeShard(shard)}`,
   }, ...(isDense ? [] : [shard.id]))));
+  if (focused) { // Cells are reused by index, which a split or merge of an earlier shard changes.
+    heatMap.children[shards.findIndex((shard) => shard.startBase64 === focused.startBase64)]?.focus({ preventScroll: true });
+  }
   setContent("selected-shard", selected ? [`Shard ${selected.id} `, createRange(selected), `: ${describeShard(selected)}`] :
     [selectedID ? `Shard ${selectedID} has been replaced.` : "Select a shard to see its range and plot its keys."]);
 }
@@ -45,7 +49,7 @@ heatMap.addEventListener("click", (event) => {
   if (shard) {
     selectedID = shard.id;
     renderHeatMap(shards);
-    selectHistory({ start: shard.startBase64 ?? "", end: shard.endBase64 ?? "" }, ["the shards of ", createRange(shard)]);
+    selectHistory({ parameters: { start: shard.startBase64 ?? "", end: shard.endBase64 ?? "" }, range: { start: shard.start, end: shard.end } });
   }
 });
 
@@ -61,5 +65,5 @@ heatMap.addEventListener("keydown", (event) => {
 const createSwatch = (className, label) => createElement("span", { className: `cell ${className}` }, label);
 setContent("legend", [
   createSwatch("heat-0", "idle"), ...HEAT_THRESHOLDS.map((threshold, index) => createSwatch(`heat-${index + 1}`, `${formatCount(threshold)}+`)),
-  createSwatch("splitting", "splitting"), createSwatch("degraded", "voter down or behind"), createSwatch("unavailable", "unavailable"),
+  createSwatch("unmeasured", "unknown"), createSwatch("splitting", "splitting"), createSwatch("degraded", "voter down or behind"), createSwatch("unavailable", "unavailable"),
 ]);

@@ -1,10 +1,10 @@
 // Plots the document of history.go.
-import { createElement, createProblem, createSVGElement, createTable, setContent } from "./elements.js";
+import { createElement, createKey, createProblem, createRange, createSVGElement, createTable, setContent } from "./elements.js";
 import { formatCount, formatTime } from "./format.js";
 import { fetchJSON } from "./poll.js";
 
-/** @typedef {import("./elements.js").Content} Content */
 /** @typedef {{labels: string[], getFraction: (value: number) => number}} Axis Its labels ascend, evenly spaced. */
+/** @typedef {{parameters: Record<string, string>, range?: import("./elements.js").KeyRange}} Selection The parameters are those of history.json. */
 
 const PLOT_WIDTH = 900;
 const PLOT_HEIGHT = 100;
@@ -37,9 +37,11 @@ function createLogarithmicAxis(values) {
 
 /** @type {(time: number) => number} */
 const getX = (time) => (PLOT_WIDTH * (time - latest.startTime)) / (latest.endTime - latest.startTime);
+/** @type {() => number} */
+const getShownIndex = () => Math.max(0, (latest.points ?? []).findLastIndex((point) => getX(point.time) <= PLOT_WIDTH * pointerFraction));
 
-/** @type {(title: string, suffix: string, createAxis: (values: number[]) => Axis, format: (value: number) => string) => HTMLElement} */
-function createPlot(title, suffix, createAxis, format) {
+/** @type {(title: string, suffix: string, createAxis: (values: number[]) => Axis, describe: (value: number | undefined, isPartial: boolean) => string) => HTMLElement} */
+function createPlot(title, suffix, createAxis, describe) {
   const points = latest.points ?? [];
   const series = ["write", "read"].map((kind) => ({ kind, values: points.map((point) => point[kind + suffix]) }));
   const axis = createAxis(series.flatMap(({ values }) => values).filter((value) => value !== undefined));
@@ -47,26 +49,44 @@ function createPlot(title, suffix, createAxis, format) {
   // A point without a value interrupts the line, and "h0" draws one that has no neighbor.
   const getPath = (values) => values.map((value, index) => (value === undefined ? "" :
     `${values[index - 1] === undefined ? "M" : "L"}${getX(points[index].time).toFixed(1)} ${getY(axis.getFraction(value))}h0`)).join("");
+  const createLine = (kind, values, isPartial) => createSVGElement("path", {
+    class: isPartial ? `${kind} partial` : kind,
+    d: getPath(values.map((value, index) => (Boolean(points[index].isPartial) === isPartial ? value : undefined))),
+  });
   const createMark = (className, time, ...children) =>
     createSVGElement("path", { class: className, d: `M${getX(time).toFixed(1)} 0V${PLOT_HEIGHT}` }, ...children);
-  const shownIndex = Math.max(0, points.findLastIndex((point) => getX(point.time) <= PLOT_WIDTH * pointerFraction));
+  const shownIndex = getShownIndex();
   const shown = points[shownIndex];
   return createElement("figure", {},
-    createElement("figcaption", {}, shown ? `${title} at ${formatTime(shown.time)}: ` : `${title}: no data yet`,
+    createElement("figcaption", {}, shown ? `${title} at ${formatTime(shown.time)} UTC: ` : `${title}: no data yet`,
       ...series.filter(() => shown).map(({ kind, values }) =>
-        createElement("span", { className: kind }, `${kind}s ${values[shownIndex] === undefined ? "-" : format(values[shownIndex])}`))),
+        createElement("span", { className: kind }, `${kind}s ${describe(values[shownIndex], shown.isPartial)}`))),
     createElement("div", { className: "y-axis" }, ...axis.labels.map((label) => createElement("span", {}, label))),
     createSVGElement("svg", { viewBox: `0 0 ${PLOT_WIDTH} ${PLOT_HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": title },
       createSVGElement("path", { class: "grid", d: axis.labels.map((_, index) => `M0 ${getY(index / (axis.labels.length - 1))}H${PLOT_WIDTH}`).join("") }),
       ...(shown && pointerFraction < 1 ? [createMark("pointer", shown.time)] : []),
       ...(latest.events ?? []).map((event) => createMark(event.isCutover ? "cutover" : "event", event.time, createSVGElement("title", {}, event.text))),
-      ...series.toReversed().map(({ kind, values }) => createSVGElement("path", { class: kind, d: getPath(values) }))),
+      ...series.toReversed().flatMap(({ kind, values }) => [createLine(kind, values, true), createLine(kind, values, false)])),
     createElement("div", { className: "x-axis" }, ...[0, 1, 2, 3].map((third) =>
       createElement("span", {}, formatTime(latest.startTime + (third * (latest.endTime - latest.startTime)) / 3)))));
 }
 
+/** @type {(rate: number | undefined, isPartial: boolean) => string} */
+const describeRate = (rate, isPartial) => (rate === undefined ? "unknown" : (isPartial ? "at least " : "") + formatRate(rate));
+
+/** @type {(milliseconds: number | undefined, isPartial: boolean) => string} */
+function describeLatency(milliseconds, isPartial) {
+  if (milliseconds === undefined) {
+    return isPartial ? "unknown" : "-";
+  }
+  return formatLatency(milliseconds) + (isPartial ? " (partial)" : "");
+}
+
 function renderPlots() {
-  setContent("plots", latest ? [createPlot("Requests/s", "Rate", createLinearAxis, formatRate), createPlot("p99", "P99", createLogarithmicAxis, formatLatency)] : []);
+  setContent("plots", latest ? [
+    createPlot("Served requests/s", "Rate", createLinearAxis, describeRate),
+    createPlot("p99 of served requests", "P99", createLogarithmicAxis, describeLatency),
+  ] : []);
 }
 
 /** @type {() => Promise<void>} */
@@ -84,9 +104,12 @@ export async function refreshHistory() {
   renderPlots();
   setContent("history-notes", [
     ...(latest.missingNodes ? [createProblem(`The plots lack the requests of these nodes, which did not answer: ${latest.missingNodes.join(", ")}. `)] : []),
-    ...(latest.completeSince ? [`Before ${formatTime(latest.completeSince)}, a node's requests may be missing.`] : []),
+    ...(latest.completeSince ? [`Before ${formatTime(latest.completeSince)} UTC, a node's requests may be missing. `] : []),
+    ...(latest.missingNodes || latest.completeSince ? ["A dotted line is partial, and a gap unknown. "] : []),
+    ...(latest.eventsUnknown ? [createProblem("Events and cutovers may be missing, because the system shard does not answer. ")] : []),
+    ...(latest.eventsOmitted ? ["Only the newest events are marked, and all cutovers."] : []),
   ]);
-  setContent("events", [createTable(latest.events, latest.eventsUnknown ? "The events are unknown." : "No event.", [
+  setContent("events", [createTable(latest.events, latest.eventsUnknown || latest.eventsOmitted ? "The events are unknown." : "No event.", [
     ["Time (UTC)", (event) => formatTime(event.time)],
     ["Event", (event) => event.text, "text"],
   ])]);
@@ -94,14 +117,29 @@ export async function refreshHistory() {
 
 /**
  * The keys stay selected, whichever shards own them later.
- * @type {(parameters: Record<string, string>, description: Content[]) => void}
+ * @type {(selection: Selection) => void}
  */
-export function selectHistory(parameters, description) {
-  query = new URLSearchParams(parameters).toString();
-  latest = null;
-  setContent("history-scope", description);
+export function selectHistory(selection) {
+  history.replaceState(selection, ""); // It survives a reload.
+  showSelection(selection);
   refreshHistory();
 }
+
+/** @type {(selection: Selection) => void} */
+function showSelection({ parameters, range }) {
+  query = new URLSearchParams(parameters).toString();
+  latest = null;
+  if (parameters.prefix) {
+    setContent("history-scope", ["the shards of prefix ", createKey(JSON.stringify(parameters.prefix))]);
+  } else {
+    setContent("history-scope", range ? ["the shards of ", createRange(range)] : ["the cluster"]);
+  }
+  renderPlots();
+  setContent("history-notes", ["Loading…"]);
+  setContent("events", []);
+}
+
+showSelection(history.state ?? { parameters: {} });
 
 const plots = document.getElementById("plots");
 for (const type of ["pointermove", "pointerdown", "pointerleave"]) {
@@ -115,15 +153,20 @@ for (const type of ["pointermove", "pointerdown", "pointerleave"]) {
   });
 }
 
+plots.addEventListener("keydown", (event) => {
+  const offset = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+  if (offset && latest?.points) {
+    event.preventDefault();
+    const next = latest.points[getShownIndex() + offset];
+    // Half a unit keeps the point selected despite rounding.
+    pointerFraction = next ? (getX(next.time) + 0.5) / PLOT_WIDTH : pointerFraction;
+    renderPlots();
+  }
+});
+
 const form = document.getElementById("history-form");
-const selectCluster = () => selectHistory({}, ["the cluster"]);
-form.addEventListener("reset", selectCluster);
+form.addEventListener("reset", () => selectHistory({ parameters: {} }));
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const prefix = form.elements.prefix.value;
-  if (prefix) {
-    selectHistory({ prefix }, ["the shards of prefix ", createElement("code", { dir: "ltr" }, JSON.stringify(prefix))]);
-  } else {
-    selectCluster();
-  }
+  selectHistory({ parameters: { prefix: form.elements.prefix.value } });
 });

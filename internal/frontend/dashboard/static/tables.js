@@ -59,21 +59,27 @@ export function renderTables(state, nodes, shards) {
   setContent("running-splits", state.runningSplits?.map(createRunningSplit) ??
     [createTable([], unavailableShards.length ? "Unknown for the shards that do not serve. No other is splitting." : "No split is running.")]);
 
+  setContent("history-failures", unavailableShards.length || shards.some((shard) => shard.saturated) ?
+    [createProblem("Some of the cluster's shards are unavailable or saturated. The requests that they fail are not in the plots.")] : []);
+
+  const unknownCount = shards.filter((shard) => shard.writeRate === null).length;
+  const createUnknownLoadNotes = () => (unknownCount ?
+    [createElement("p", {}, createProblem(`The load of ${unknownCount} of ${shards.length} shards is unknown, and may be the highest.`))] : []);
   const busiestShards = shards.filter((shard) => !shard.unavailable).sort((a, b) => getRequestRate(b) - getRequestRate(a));
-  setContent("busiest-shards", [createTable([unavailableShards, busiestShards].flatMap((group) => group.slice(0, BUSIEST_SHARD_COUNT)), "No shard is known.", [
+  setContent("busiest-shards", [...createUnknownLoadNotes(), createTable([unavailableShards, busiestShards].flatMap((group) => group.slice(0, BUSIEST_SHARD_COUNT)), "No shard is known.", [
     ["Shard", (shard) => shard.id],
     ["Range", createRange, "text"],
-    ["Leader", (shard) => (shard.unavailable ? "-" : shard.leader)],
+    ["Leader", (shard) => (shard.unavailable ? "unknown" : shard.leader)],
     ["Writes/s", (shard) => formatIfKnown(shard.writeRate, formatCount), "number"],
     ["Reads/s", (shard) => formatIfKnown(shard.readRate, formatCount), "number"],
     ["Size", (shard) => formatIfKnown(shard.diskBytes, formatBytes), "number"],
-    ["State", (shard) => (shard.unavailable || shard.saturated ? createProblem(shard.state) : shard.state), "text"],
+    ["State", (shard) => (shard.unavailable || shard.saturated || shard.degraded ? createProblem(shard.state) : shard.state), "text"],
   ])]);
-  setContent("hot-partitions", [createTable(state.hotPartitions, "No partition stands out.", [
+  setContent("hot-partitions", [...createUnknownLoadNotes(), createTable(state.hotPartitions, `No partition${unknownCount ? " of the other shards" : ""} stands out.`, [
     ["Partition", (hot) => createKey(hot.partition), "text"],
     ["Shard", (hot) => hot.shardID],
     ["Share of shard", (hot) => createBar(hot.share)],
-    ["Requests/s", (hot) => formatCount(hot.requestRate), "number"],
+    ["Requests/s", (hot) => formatIfKnown(hot.requestRate, formatCount), "number"],
   ])]);
   setContent("nodes", [createTable(nodes, "No node is known.", [
     ["Node", (node) => node.id],
@@ -86,12 +92,14 @@ export function renderTables(state, nodes, shards) {
     ["Leaders", (node) => formatIfKnown(node.load?.leaderCount, formatCount), "number"],
     ["Problem", (node) => (node.load?.problems ? createProblem(node.load.problems.join("; ")) : "-"), "text"],
   ])]);
-  setContent("ended-splits", [createTable(state.endedSplits, state.splitHistoryUnknown ? "The history of splits is unknown." : "No split has ended.", [
+  const splitNotes = state.splitHistoryUnknown && state.endedSplits ?
+    [createElement("p", {}, createProblem("The system shard does not answer, so only the splits that the shards' leaders know are listed."))] : [];
+  setContent("ended-splits", [...splitNotes, createTable(state.endedSplits, state.splitHistoryUnknown ? "The history of splits is unknown." : "No split has ended.", [
     ["Split", (split) => split.id],
     ["Shard", (split) => (split.rightParentID ? `${split.parentID} and ${split.rightParentID}` : split.parentID)],
     ["Key", (split) => createKey(split.key), "text"],
     ["Result", (split) => (split.state === "aborted" ? createProblem(`aborted: ${split.abortReason}`) :
       (split.rightParentID ? "merged into " : "") + formatShardIDs(split.childIDs)), "text"],
-    ["Duration", (split) => formatSeconds(split.seconds), "number"],
+    ["Duration", (split) => formatIfKnown(split.seconds, formatSeconds), "number"],
   ])]);
 }
