@@ -16,6 +16,7 @@ import (
 	"github.com/finchline/splitkv/internal/tools/bench"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 var (
@@ -38,11 +39,30 @@ func startDriver(t *testing.T, binary string, cluster *localcluster.Cluster, fla
 }
 
 // The surge follows the measured capacity, so that it stays an overload on a faster machine or build.
-// The other shards have a driver of their own, because the previous release lacks --background-shards.
 func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
-	const nodeCount, driverCoreCount, otherShardCount = 6, 8, 18
 	// Unsplit, thousands of clients get about three quarters of the capacity that a few do. minGoodputShare is 80% of that.
-	const offeredShare, minGoodputShare, surgeSecond = 0.9, 0.6, 2
+	const offeredShare, minGoodputShare = 0.9, 0.6
+	capacity, sale, others := runSurgeOnBusyCluster(t, 16, offeredShare)
+	assert.Zero(t, sale.FailedCount+sale.UnknownCount, "%+v", sale.Failures)
+	assert.Zero(t, others.FailedCount+others.UnknownCount, "%+v", others.Failures)
+	assert.GreaterOrEqual(t, sale.AppliedPerSecond, minGoodputShare*capacity)
+	assert.Positive(t, sale.AutomaticSplitCount)
+}
+
+// The capacity is that of the surge's own number of clients.
+func TestKnownBugLargerSurgeOnBusyClusterFailsRequests(t *testing.T) {
+	const overloadFactor, minGoodputShare = 1.4, 0.8
+	capacity, sale, others := runSurgeOnBusyCluster(t, 3000, overloadFactor)
+	failedCount := sale.FailedCount + sale.UnknownCount + others.FailedCount + others.UnknownCount
+	knownbugs.ExpectFailure(t, "SURGE-1", failedCount > 0 || sale.AppliedPerSecond < minGoodputShare*capacity || sale.AutomaticSplitCount == 0,
+		fmt.Sprintf("%d requests failed, and goodput was %.0f/s of a capacity of %.0f, with %d splits",
+			failedCount, sale.AppliedPerSecond, capacity, sale.AutomaticSplitCount))
+}
+
+// runSurgeOnBusyCluster measures the capacity with capacityClientCount clients, and offers offeredShare of it from 3,000.
+// The other shards have a driver of their own, because the previous release lacks --background-shards.
+func runSurgeOnBusyCluster(t *testing.T, capacityClientCount int, offeredShare float64) (capacity float64, sale, others bench.Result) {
+	const nodeCount, driverCoreCount, otherShardCount, surgeSecond = 6, 8, 18, 2
 	if !*runsSurge || runtime.NumCPU() < nodeCount+driverCoreCount {
 		t.Skipf("needs -surge, and %d cores", nodeCount+driverCoreCount)
 	}
@@ -56,6 +76,7 @@ func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
 		SplitKeys: append(splitKeys, []byte("surge")), NodeArguments: []string{"--memory-limit", "3GiB"},
 	})
 	require.NoError(t, bench.PinProcess(cluster.ListSpareCores()))
+	t.Cleanup(func() { assert.NoError(t, bench.PinProcess(localcluster.ListAllowedCores())) })
 	runSale := func(flags string) bench.Result {
 		return startDriver(t, binary, cluster, fmt.Sprintf("--shard-size 256MiB --surge-at %ds %s", surgeSecond, flags))()
 	}
@@ -63,10 +84,10 @@ func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
 	harness.RunOn(t, cluster, "cluster", "freeze").RequireSuccess(t)
 	awaitOthers := startDriver(t, binary, cluster, fmt.Sprintf(
 		"--key-prefix other --onsales %d --shard-size 1MiB --base-rate 500 --rate 500 --connections 16 --duration 50s", otherShardCount))
-	capacity := runSale("--key-prefix capacity --connections 16 --callers 8000 --duration 7s").AppliedPerSecond
+	capacity = runSale(fmt.Sprintf("--key-prefix capacity --connections %d --callers 8000 --duration 7s", capacityClientCount)).AppliedPerSecond
 	harness.RunOn(t, cluster, "cluster", "unfreeze").RequireSuccess(t)
-	sale := runSale(fmt.Sprintf("--key-prefix surge --connections 3000 --rate %.0f --duration 14s --max-in-flight 1000000", offeredShare*capacity))
-	others := awaitOthers()
+	sale = runSale(fmt.Sprintf("--key-prefix surge --connections 3000 --rate %.0f --duration 14s --max-in-flight 1000000", offeredShare*capacity))
+	others = awaitOthers()
 
 	var appliedCounts []int64
 	for _, second := range sale.Timeline[surgeSecond:] {
@@ -74,8 +95,5 @@ func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
 	}
 	t.Logf("capacity %.0f/s; applied in each second %v; worst second %.0f ms, and %.0f ms on the other shards",
 		capacity, appliedCounts, sale.WorstSecondP99Ms, others.WorstSecondP99Ms)
-	assert.Zero(t, sale.FailedCount+sale.UnknownCount, "%+v", sale.Failures)
-	assert.Zero(t, others.FailedCount+others.UnknownCount, "%+v", others.Failures)
-	assert.GreaterOrEqual(t, sale.AppliedPerSecond, minGoodputShare*capacity)
-	assert.Positive(t, sale.AutomaticSplitCount)
+	return capacity, sale, others
 }

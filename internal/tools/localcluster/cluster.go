@@ -130,6 +130,9 @@ func (c *Cluster) ListSpareCores() []int {
 	return slices.Clone(allowedCores[len(c.Endpoints())*c.options.CoresPerNode:])
 }
 
+// GetProcessID returns that of the node's latest process.
+func (c *Cluster) GetProcessID(index int) int { return c.getMember(index).process.getID() }
+
 // NodeDirectory returns the node's data directory.
 func (c *Cluster) NodeDirectory(index int) string {
 	return filepath.Join(c.options.DataDirectory, fmt.Sprintf("node%d", index))
