@@ -38,8 +38,10 @@ var (
 const (
 	saleSectionCount, saleSeatCount = 32, 3200
 	// maxTableCount is twice the number from which a store combines small tables.
-	maxTableCount  = 8
-	saleBuyerCount = 64
+	maxTableCount = 8
+	// descriptorsPerStore are those of a store's directory, lock, manifest and log.
+	descriptorsPerStore = 8
+	saleBuyerCount      = 64
 )
 
 // sellSeats holds each seat once. A lost or repeated hold shows in its version.
@@ -126,32 +128,54 @@ func (c testCluster) readNumber(index int, path, prefix string) int64 {
 	return int64(number)
 }
 
-// measureResources sums over all nodes, because replicas and the system shard's leader move. The first node never restarts.
+func formatNodeResource(index int, name string) string { return fmt.Sprintf("node%d/%s", index, name) }
+
+// measureResources returns the amounts of each node, and their sums. The first node never restarts.
 func (c testCluster) measureResources() resourceUsage {
 	usage := resourceUsage{"shards": int64(len(c.listShards()))}
 	for index := range c.Endpoints() {
+		addAmount := func(name string, amount int64) {
+			usage[name] += amount
+			usage[formatNodeResource(index, name)] = amount
+		}
 		usage["descriptors"] += c.readNumber(index, "/metrics", "process_open_fds ")
+		addAmount("non_table_descriptors", c.countNonTableDescriptors(index))
 		usage["resident_bytes"] += c.readNumber(index, "/metrics", "process_resident_memory_bytes ")
 		var heapBytes int64
 		for range 2 { // The second collection empties the pools.
 			heapBytes = c.readNumber(index, "/debug/pprof/heap?gc=1&debug=1", "# HeapAlloc = ")
 		}
-		if usage["heap_bytes"] += heapBytes; index == 0 {
-			usage["first_heap_bytes"] = heapBytes
-		}
+		addAmount("heap_bytes", heapBytes)
 		layout := catalog.Layout(c.NodeDirectory(index))
 		stores, err := os.ReadDir(layout.Stores())
 		require.NoError(c.t, err)
-		usage["stores"] += int64(len(stores))
+		addAmount("stores", int64(len(stores)))
 		for _, store := range stores {
 			tables, _ := filepath.Glob(filepath.Join(layout.Store(store.Name()), "*.sst")) // fails only for a malformed pattern
 			usage["max_tables"] = max(usage["max_tables"], int64(len(tables)))
 		}
 		for name, directory := range map[string]string{"store_bytes": layout.Stores(), "disk_bytes": string(layout)} {
-			usage[name] += measureAllocatedBytes(directory)
+			addAmount(name, measureAllocatedBytes(directory))
 		}
 	}
 	return usage
+}
+
+// countNonTableDescriptors omits those of existing tables, which a store opens on demand, and which maxTableCount bounds.
+func (c testCluster) countNonTableDescriptors(index int) (count int64) {
+	directory := fmt.Sprintf("/proc/%d/fd", c.GetProcessID(index))
+	entries, err := os.ReadDir(directory)
+	require.NoError(c.t, err)
+	openTables := map[string]bool{}
+	for _, entry := range entries {
+		// Descriptors close meanwhile. The link of a deleted table ends in " (deleted)".
+		if path, err := os.Readlink(filepath.Join(directory, entry.Name())); err == nil && filepath.Ext(path) == ".sst" && !openTables[path] {
+			openTables[path] = true
+		} else if err == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // measureAllocatedBytes counts the hard links of a file once.
@@ -201,24 +225,43 @@ func TestSalesLeaveNothingBehind(t *testing.T) {
 		load.stop()
 		return cluster.settleResources(firstEvent + count)
 	}
-	compared := []string{"shards", "descriptors"}
-	if *settleDelay > 0 {
-		compared = append(compared, "heap_bytes", "disk_bytes")
-	}
 	first := runSales(0, *warmUpCount)
 	last := runSales(*warmUpCount, *cycleCount)
 	// Small tables are combined in the background.
-	hasGrown := func(name string) bool { return 10*last[name] > 11*first[name] }
 	for deadline := time.Now().Add(harness.Timeout); time.Now().Before(deadline); last = cluster.measureResources() {
-		if !slices.ContainsFunc(compared, hasGrown) && last["max_tables"] <= maxTableCount {
+		if len(cluster.listGrownResources(first, last)) == 0 && last["max_tables"] <= maxTableCount {
 			break
 		}
 		time.Sleep(time.Second)
 	}
 	t.Logf("at the end: %v", last)
-	for _, name := range compared {
-		assert.False(t, hasGrown(name), "%s grew from %d to %d", name, first[name], last[name])
-	}
+	assert.Empty(t, cluster.listGrownResources(first, last))
 	assert.LessOrEqual(t, last["max_tables"], int64(maxTableCount))
 	cluster.requireSeats(seats)
+}
+
+// listGrownResources describes each amount that has grown by over a tenth, in the cluster or on one node.
+func (c testCluster) listGrownResources(first, last resourceUsage) (descriptions []string) {
+	compare := func(name string, expected int64) {
+		if 10*last[name] > 11*expected {
+			descriptions = append(descriptions, fmt.Sprintf("%s is %d; expected %d", name, last[name], expected))
+		}
+	}
+	summed, sizes := []string{"shards", "descriptors"}, []string{}
+	if *settleDelay > 0 {
+		sizes = []string{"heap_bytes", "disk_bytes"}
+	}
+	for _, name := range slices.Concat(summed, sizes) {
+		compare(name, first[name])
+	}
+	for index := range c.Endpoints() {
+		// Replicas move, so a node's expected amounts follow its number of stores.
+		stores, descriptors := formatNodeResource(index, "stores"), formatNodeResource(index, "non_table_descriptors")
+		compare(descriptors, first[descriptors]+descriptorsPerStore*(last[stores]-first[stores]))
+		for _, size := range sizes {
+			name := formatNodeResource(index, size)
+			compare(name, first[name]*max(last[stores], first[stores])/max(first[stores], 1))
+		}
+	}
+	return descriptions
 }

@@ -145,7 +145,7 @@ func (r *run) recordAndCheck(injectFault func()) {
 	r.rangeHistory.Partitions = listRangePartitions()
 	steps = append(steps, slices.Repeat([]func(){r.runRangeOperation}, rangeWorkerCount)...)
 	runParallel(len(steps), func(index int) {
-		for time.Since(r.start) < *duration && !r.t.Failed() {
+		for r.needsMoreSteps() {
 			steps[index]()
 		}
 	})
@@ -162,8 +162,20 @@ func (r *run) recordAndCheck(injectFault func()) {
 	verified := map[uint64]bool{}
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) { r.verifyReplicas(t, verified) }, harness.Timeout, time.Second)
 	r.logEvent("verified shards", len(verified))
-	// A fault can lose the reply to a request whose split then runs for the rest of the test.
-	assert.True(r.t, r.eventCounts["split"] > 0 || len(verified) > 1, "no split was acknowledged, and none has cut over")
+}
+
+// needsMoreSteps extends a run, with its faults, until a split is acknowledged, because a fault can lose each reply of a short one.
+func (r *run) needsMoreSteps() bool {
+	elapsed := time.Since(r.start)
+	if r.t.Failed() || elapsed >= *duration+harness.Timeout {
+		return false
+	}
+	if elapsed < *duration {
+		return true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.eventCounts["split"] == 0
 }
 
 func (r *run) checkHistories(final *clusterState) {
@@ -189,7 +201,7 @@ func (r *run) checkHistories(final *clusterState) {
 	for _, backup := range r.backups {
 		assert.NoError(r.t, checkBackup(r.logs, backup))
 	}
-	for _, event := range []string{string(applied), string(conflict), "read"} {
+	for _, event := range []string{string(applied), string(conflict), "read", "split"} {
 		assert.Positive(r.t, r.eventCounts[event], "count of %q", event)
 	}
 }
