@@ -24,3 +24,14 @@ func TestWatchMarkWaitsForExpiry(t *testing.T) {
 		checkWatchers(s.Cluster, w)
 	})
 }
+
+// The hold's TTL counts from the commit, and has passed when the sweeper releases it.
+func TestWatchMarkWaitsForExpiryOfLateRelease(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		w := s.establishWatch(s.other, &pb.WatchRequest{})
+		s.holdRelease(newPutIfAbsent(neighborSeat, "held", 200*time.Millisecond))
+		position := s.waitForEvent(w, pb.WatchEvent_KIND_EXPIRE, neighborSeat)
+		s.LessOrEqual(int64(w.marks[position]), w.Events[position].Record.ExpiresAtMicros)
+		w.Disconnect()
+	})
+}

@@ -80,7 +80,6 @@ func (w *Watcher) checkPartition(partition string, received []int, logged []logg
 		w.checkExisting(records, logged[:skippedCount])
 	}
 	hasExpiryMarks := cmp.Or(c.options.InitialVersion, ids.MaxClusterVersion).Allows(ids.FeatureExpiryMarks)
-	putTimes := map[string]ids.Timestamp{} // A load or a release may write a record that has expired.
 	for offset, position := range received {
 		event, expected := w.Events[position], logged[skippedCount+offset]
 		previous, expiry := records[string(event.Record.Key)], ids.Timestamp(event.Record.ExpiresAtMicros)
@@ -91,7 +90,7 @@ func (w *Watcher) checkPartition(partition string, received []int, logged []logg
 			c.Failf("{%v} of time %d followed the mark %d", event, expected.logTime, w.marks[position])
 		case event.Kind == pb.WatchEvent_KIND_PUT && previous.GetVersion() >= event.Record.Version:
 			c.Failf("{%v} did not raise the version of {%v}", event, previous)
-		case event.Kind == pb.WatchEvent_KIND_EXPIRE && !w.MayMeetLocks && hasExpiryMarks && expiry > w.establishedAt && max(expiry, putTimes[string(event.Record.Key)]) < w.marks[position]:
+		case event.Kind == pb.WatchEvent_KIND_EXPIRE && hasExpiryMarks && expiry > w.establishedAt && expiry < w.marks[position]:
 			c.Failf("{%v} followed the mark %d", event, w.marks[position])
 		case offset > 0 && logged[skippedCount+offset-1].index == expected.index && w.responseNumbers[received[offset-1]] != w.responseNumbers[position]:
 			c.Failf("the entry of {%v} was divided between responses", event)
@@ -107,7 +106,6 @@ func (w *Watcher) checkPartition(partition string, received []int, logged []logg
 			}
 		}
 		applyEvent(records, event)
-		putTimes[string(event.Record.Key)] = expected.logTime
 	}
 	for _, record := range records {
 		if hasExpired(record, w.CompleteBefore.Add(-maxExpiryDelay)) {

@@ -445,6 +445,7 @@ func (e *Evaluator) logRecord(userKey []byte, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
 	e.entry.addEffect(e.storeKey, r)
 	if r.expiry != 0 && e.onExpiringRecord != nil {
+		e.entry.ExpiryMark = min(e.entry.ExpiryMark, r.expiry)
 		e.onExpiringRecord(userKey, r.expiry, r.expiry)
 	}
 	e.conflictValues.creditBytes += float64(len(r.value))

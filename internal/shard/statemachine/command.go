@@ -55,7 +55,7 @@ func (a *Applied) Advance(command *Command) Applied {
 	next.Entry, next.LogTime = command.ID, max(a.LogTime, entry.LogTime)
 	next.LastVersion, next.LatestExpiry = max(a.LastVersion, entry.LastVersion), max(a.LatestExpiry, entry.LatestExpiry)
 	next.HybridTime = cmp.Or(entry.HybridTime, a.HybridTime)
-	next.ExpiryMark = max(a.ExpiryMark, entry.ExpiryMark)
+	next.ExpiryMark = entry.ExpiryMark
 	switch control := command.Control.GetCommand().(type) {
 	case nil, *statepb.Control_ChecksumId:
 	case *statepb.Control_Membership:

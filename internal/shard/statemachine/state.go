@@ -33,7 +33,7 @@ type Applied struct {
 	Txns *txntable.Table
 	// WatchLease is nil unless a watch of the shard may resume.
 	WatchLease *statepb.WatchLease
-	// ExpiryMark is the highest kv.Entry.ExpiryMark. It is not stored, and so is zero until an entry has one.
+	// ExpiryMark is that of the last entry, and is not stored. It falls when a release writes a record that has already expired.
 	ExpiryMark ids.Timestamp
 	// Archive is nil, and HybridTime zero, unless the shard is archived. HybridTime is that of the last entry with one.
 	Archive    *pb.ArchivePosition
