@@ -148,3 +148,30 @@ func TestWatchStartWaitsForLockOfExpiringRecord(t *testing.T) {
 		w.Disconnect()
 	})
 }
+
+// The gateway has no replica. The partition always has a lock, and each lasts about 100 ms.
+func TestWatchStartsAmongOverlappingLocks(t *testing.T) {
+	runTxnScenarios(t, map[string]bool{"this release": false, "through v0.5.0": true}, func(s txnScenario, omitsBarrier bool) {
+		gateway := s.addNode()
+		s.RunFor(time.Second)
+		s.establishWatch(gateway, &pb.WatchRequest{}).Disconnect()
+		s.Network.Drop(func(p *Packet) bool {
+			if omitsBarrier && p.Message.WatchQuery != nil {
+				p.Message.WatchQuery.Barrier = nil
+				p.data, _ = p.Message.MarshalVT() // cannot fail
+			}
+			return false
+		})
+		s.delayAllLinks(counterLinkDelay)
+		var w *Watcher
+		for count := range 100 {
+			if count == 20 {
+				w = s.openWatch(gateway, newPartitionWatch(leftSeat, true))
+			}
+			s.sendTxn(s.follower, newCheckout("buyer", fmt.Sprint(homeSeat, count), fmt.Sprint(leftSeat, count)))
+			s.RunFor(10 * time.Millisecond)
+		}
+		s.True(w.IsEstablished)
+		w.Disconnect()
+	})
+}

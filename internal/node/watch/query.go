@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (p *poller) sendQuery(reservedBytes int) {
 	}
 	if q.IsStart() {
 		q.sequence = f.getStartSequence(p.first)
-		q.Barrier = f.barrier
+		q.Barrier = cmp.Or(f.barrier, &peerpb.WatchBarrier{})
 	} else {
 		oldest.Range = f.findQueryRange(oldest)
 	}

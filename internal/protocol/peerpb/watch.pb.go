@@ -149,7 +149,7 @@ type WatchQuery struct {
 	AfterIndex uint64                 `protobuf:"varint,4,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	Start      []byte                 `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	End        []byte                 `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
-	// For a start: that of an earlier reply with STATUS_LOCKED.
+	// For a start: that of an earlier reply with STATUS_LOCKED, or else an empty one. v0.5.0 sends none.
 	Barrier       *WatchBarrier `protobuf:"bytes,220,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

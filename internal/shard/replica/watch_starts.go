@@ -57,7 +57,9 @@ func (w *watchQueries) serveStart(q *watchQuery) bool {
 		r.applier.queue.Post(func() { w.readStart(q) })
 		return true
 	}
-	if hold := maxStartHold - r.shared.Peers.ClusterTime().Sub(ids.Timestamp(blockers[0].LogTimeMicros)); isFirstCheck && hold > 0 {
+	if q.Barrier == nil { // Its sender would ask again with a new barrier, and so never start among overlapping locks.
+		q.holdEnd = q.deadline
+	} else if hold := maxStartHold - r.shared.Peers.ClusterTime().Sub(ids.Timestamp(blockers[0].LogTimeMicros)); isFirstCheck && hold > 0 {
 		hold = min(hold, maxStartHold)
 		q.holdEnd = now + hold
 		r.shared.Runtime.After(hold, func() { r.post(func() {}) })
