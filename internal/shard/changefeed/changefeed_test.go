@@ -69,11 +69,12 @@ func TestFullExpiryIndexKeepsTheEarliestKeysAndAsksForTheOthers(t *testing.T) {
 	require.Equal(t, [][]byte{[]byte("1")}, index.TakeDue(1_999_999, 10))
 	require.Equal(t, [][]byte{[]byte("2")}, index.TakeDue(9_000_000, 10))
 	require.False(t, index.IsEmpty())
-	_, _, isNeeded := index.BeginRescan(2_000_000)
+	_, isNeeded := index.BeginRescan(2_000_000)
 	require.False(t, isNeeded)
-	floor, minExpiry, isNeeded := index.BeginRescan(3_000_000)
-	require.EqualValues(t, 3_000_000, minExpiry)
-	require.True(t, isNeeded && floor >= 2_000_000 && floor < 3_000_000)
+	rescan, isNeeded := index.BeginRescan(3_000_000)
+	require.EqualValues(t, 3_000_000, rescan.MinExpiry)
+	require.Equal(t, keys.Range{Start: []byte("3"), End: []byte("4\x00")}, rescan.Range)
+	require.True(t, isNeeded && rescan.Floor >= 2_000_000 && rescan.Floor < 3_000_000)
 	require.Zero(t, index.GetByteCount())
 }
 
@@ -87,5 +88,25 @@ func TestMinExpiryCoversPostponedAndForgottenKeys(t *testing.T) {
 			expected = min(expected, expiry)
 		}
 		require.Equal(t, expected, index.FindMinExpiry())
+	})
+}
+
+func TestRescanCoversExactlyTheForgottenKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		index := ExpiryIndex{MaxBytes: rapid.IntRange(1, 4).Draw(t, "bucketCount") * bucketOverheadBytes}
+		for range 2 {
+			forgotten := rapid.SliceOfDistinct(rapid.StringMatching(`[a-c]{1,3}`), rapid.ID).Draw(t, "keys")
+			for _, key := range forgotten {
+				expiry := ids.Timestamp(rapid.IntRange(1, 1_000_000).Draw(t, "expiry"))
+				index.Add([]byte(key), expiry, expiry)
+			}
+			for _, kept := range index.TakeDue(math.MaxInt64, math.MaxInt) {
+				forgotten = slices.DeleteFunc(forgotten, func(key string) bool { return key == string(kept) })
+			}
+			rescan, isNeeded := index.BeginRescan(math.MaxInt64)
+			if require.Equal(t, len(forgotten) > 0, isNeeded); isNeeded {
+				require.Equal(t, keys.Range{Start: []byte(slices.Min(forgotten)), End: []byte(slices.Max(forgotten) + "\x00")}, rescan.Range)
+			}
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -34,8 +35,9 @@ type ExpiryIndex struct {
 	byteCount int
 	// horizon is zero, or the earliest dueTime for which keys have been forgotten.
 	horizon ids.Timestamp
-	// minForgottenExpiry is valid with horizon.
-	minForgottenExpiry ids.Timestamp
+	// These bound the forgotten keys, and are valid with horizon.
+	minForgottenExpiry               ids.Timestamp
+	minForgottenKey, maxForgottenKey []byte
 	// No later bucket has a key that expires before its own BucketDuration.
 	lastPostponedDueTime ids.Timestamp
 }
@@ -45,6 +47,15 @@ type expiryBucket struct {
 	dueTime, minExpiry ids.Timestamp
 	// Each key follows its length, a uvarint.
 	keys []byte
+}
+
+func (b *expiryBucket) iterateKeys(yield func([]byte) bool) {
+	for rest := b.keys; len(rest) > 0; {
+		key, size := protowire.ConsumeBytes(rest)
+		if rest = rest[size:]; !yield(key) {
+			return
+		}
+	}
 }
 
 func roundUpToBucket(expiry ids.Timestamp) ids.Timestamp {
@@ -58,12 +69,14 @@ func (x *ExpiryIndex) Add(key []byte, expiry, checkTime ids.Timestamp) {
 		last := len(x.buckets) - 1
 		if x.lowerHorizon(max(x.buckets[last].dueTime, dueTime)); x.buckets[last].dueTime > dueTime {
 			x.byteCount -= bucketOverheadBytes + len(x.buckets[last].keys)
-			x.recordForgotten(x.buckets[last].minExpiry)
+			for forgotten := range x.buckets[last].iterateKeys {
+				x.recordForgotten(forgotten, x.buckets[last].minExpiry)
+			}
 			x.buckets = slices.Delete(x.buckets, last, last+1)
 		}
 	}
 	if !x.isKept(dueTime) {
-		x.recordForgotten(expiry)
+		x.recordForgotten(key, expiry)
 		return
 	}
 	position, exists := slices.BinarySearchFunc(x.buckets, dueTime, func(b expiryBucket, t ids.Timestamp) int { return cmp.Compare(b.dueTime, t) })
@@ -85,15 +98,21 @@ func (x *ExpiryIndex) isKept(dueTime ids.Timestamp) bool {
 
 func (x *ExpiryIndex) lowerHorizon(dueTime ids.Timestamp) {
 	if x.horizon == 0 {
-		x.minForgottenExpiry = math.MaxInt64
+		x.minForgottenExpiry, x.minForgottenKey, x.maxForgottenKey = math.MaxInt64, nil, nil
 	}
 	if x.isKept(dueTime) {
 		x.horizon = dueTime
 	}
 }
 
-func (x *ExpiryIndex) recordForgotten(expiry ids.Timestamp) {
+func (x *ExpiryIndex) recordForgotten(key []byte, expiry ids.Timestamp) {
 	x.minForgottenExpiry = min(x.minForgottenExpiry, expiry)
+	if x.minForgottenKey == nil || bytes.Compare(key, x.minForgottenKey) < 0 {
+		x.minForgottenKey = append(x.minForgottenKey[:0], key...)
+	}
+	if bytes.Compare(key, x.maxForgottenKey) > 0 {
+		x.maxForgottenKey = append(x.maxForgottenKey[:0], key...)
+	}
 }
 
 // FindMinExpiry returns a time before which no key expires that the index has, or has forgotten since BeginRescan.
@@ -139,9 +158,8 @@ func (x *ExpiryIndex) ListKeys(within keys.Range, deadline ids.Timestamp, maxCou
 		if b.dueTime > deadline || len(listed) >= maxCount {
 			return listed, min(deadline, b.dueTime-bucketMicros)
 		}
-		for rest := b.keys; len(rest) > 0; {
-			key, size := protowire.ConsumeBytes(rest)
-			if rest = rest[size:]; within.Contains(key) {
+		for key := range b.iterateKeys {
+			if within.Contains(key) {
 				listed = append(listed, key)
 			}
 		}
@@ -149,14 +167,21 @@ func (x *ExpiryIndex) ListKeys(within keys.Range, deadline ids.Timestamp, maxCou
 	return listed, deadline
 }
 
-// BeginRescan reports whether forgotten keys may be due by deadline. If so, the index accepts
-// every expiry again, and the caller must add the stored keys that expire after floor, or have expired. None that it lacks precedes minExpiry.
-func (x *ExpiryIndex) BeginRescan(deadline ids.Timestamp) (floor, minExpiry ids.Timestamp, isNeeded bool) {
+// Rescan describes the forgotten keys: those in Range that expire after Floor, or have expired. None precedes MinExpiry.
+type Rescan struct {
+	keys.Range
+	Floor, MinExpiry ids.Timestamp
+}
+
+// BeginRescan reports whether forgotten keys may be due by deadline, and the index has room for them.
+// If so, it accepts every expiry again, and the caller must add the stored keys of the result.
+func (x *ExpiryIndex) BeginRescan(deadline ids.Timestamp) (rescan Rescan, isNeeded bool) {
 	if x.isKept(deadline) || x.byteCount > x.MaxBytes/2 && len(x.buckets) > 0 && x.buckets[0].dueTime <= x.horizon {
-		return 0, 0, false
+		return Rescan{}, false
 	}
-	floor, x.horizon = x.horizon-bucketMicros, 0
-	return floor, x.minForgottenExpiry, true
+	rescan = Rescan{keys.Range{Start: x.minForgottenKey, End: append(x.maxForgottenKey, 0)}, x.horizon - bucketMicros, x.minForgottenExpiry}
+	x.horizon = 0
+	return rescan, true
 }
 
 // IsEmpty reports whether the index has no key, and has forgotten none.

@@ -19,8 +19,10 @@ import (
 const (
 	maxDueKeys          = 4096
 	expiryScanStepBytes = 256 << 10
-	// A scan for forgotten keys starts minRescanLead, and twice the duration of the last one, before they are due.
+	// A scan for forgotten keys starts minRescanLead, and twice its expected duration, before they are due.
 	minRescanLead = 2 * time.Second
+	// scanBytesPerMillisecond is a pessimistic rate at which a scan passes a store's files.
+	scanBytesPerMillisecond = 64 << 10
 	// A range delete fetches the watched records that expire within rangeExpiryLead. If it is evaluated later, it starts over.
 	rangeExpiryLead = time.Second
 )
@@ -126,8 +128,10 @@ func (x *expiryLogger) runStep() {
 	defer x.chargeIndex()
 	now := l.shared.Peers.GetReadTime(r.applied.Shard)
 	if len(x.scans) == 0 {
-		if floor, minExpiry, isNeeded := x.index.BeginRescan(now.Add(minRescanLead + 2*x.scanDuration)); isNeeded {
-			x.addScans(x.indexed, now, floor, minExpiry)
+		// The last scan may have read a smaller range.
+		expectedDuration := max(x.scanDuration, time.Duration(r.applied.store.FileBytes()/scanBytesPerMillisecond)*time.Millisecond)
+		if rescan, isNeeded := x.index.BeginRescan(now.Add(minRescanLead + 2*expectedDuration)); isNeeded {
+			x.addScans(x.indexed.Intersect(rescan.Range), now, rescan.Floor, rescan.MinExpiry)
 			// The scan must see the records that the index refused, and whose entries have not been applied.
 			x.isScanning = true
 			r.runAfterApplied(l.group.lastIndex, func() { x.isScanning = false })
