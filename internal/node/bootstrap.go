@@ -44,6 +44,8 @@ func (n *Node) Initialize(
 					identity.ClusterId, identity.NodeId, identity.DirectoryState = clusterID, uint64(id), directoryState
 					if plan != nil {
 						identity.SetDiskVersion(directory.GetInitialVersion(plan))
+					} else { // Otherwise the node would refuse the cluster's features as invalid until its next sync.
+						identity.SetDiskVersion(directory.DecodeSavedVersion(directoryState))
 					}
 				})
 				for _, record := range records {

@@ -153,7 +153,6 @@ func TestWatchStartWaitsForLockOfExpiringRecord(t *testing.T) {
 func TestWatchStartsAmongOverlappingLocks(t *testing.T) {
 	runTxnScenarios(t, map[string]bool{"this release": false, "through v0.5.0": true}, func(s txnScenario, omitsBarrier bool) {
 		gateway := s.addNode()
-		s.RunFor(time.Second)
 		s.establishWatch(gateway, &pb.WatchRequest{}).Disconnect()
 		s.Network.Drop(func(p *Packet) bool {
 			if omitsBarrier && p.Message.WatchQuery != nil {
@@ -173,5 +172,13 @@ func TestWatchStartsAmongOverlappingLocks(t *testing.T) {
 		}
 		s.True(w.IsEstablished)
 		w.Disconnect()
+	})
+}
+
+func TestWatchStartsOnNodeThatHasJustJoined(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		added := s.addNode()
+		s.Equal(s.leader.Node().GetClusterVersion(), added.Node().GetClusterVersion())
+		s.establishWatch(added, &pb.WatchRequest{}).Disconnect()
 	})
 }
