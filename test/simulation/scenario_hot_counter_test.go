@@ -57,13 +57,16 @@ func TestKnownBugWatchedCounterHoldsReservationsLonger(t *testing.T) {
 }
 
 // After one release had failed, each round relied on the last one's releases, and failed behind them. A reservation then lasted about 220 ms.
+// About half of the seeds showed that.
 func TestWatchedCounterRecoversFromPauseOfHomes(t *testing.T) {
 	t.Parallel()
-	load := newCounterLoad(newTxnScenario(newScenario(t, 3, []scenarioOption{withHomeShard, withUniformDisks})), true)
-	load.sendCheckouts(800 * time.Millisecond)
-	resume := load.other.Pause()
-	load.sendCheckouts(time.Second)
-	resume()
-	load.sendCheckouts(time.Second)
-	load.Less(load.sendCheckouts(500*time.Millisecond), 17*counterLinkDelay)
+	for _, seed := range []uint64{1, 3, 4} {
+		load := newCounterLoad(newTxnScenario(newScenario(t, seed, []scenarioOption{withHomeShard, withUniformDisks})), true)
+		load.sendCheckouts(800 * time.Millisecond)
+		resume := load.other.Pause()
+		load.sendCheckouts(time.Second)
+		resume()
+		load.sendCheckouts(time.Second)
+		load.Less(load.sendCheckouts(500*time.Millisecond), 17*counterLinkDelay, "seed %d", seed)
+	}
 }
