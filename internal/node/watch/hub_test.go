@@ -157,6 +157,23 @@ func TestStartsInStalledShardDelayNoOtherShard(t *testing.T) {
 	require.Zero(t, s.hub.reads.reservedBytes)
 }
 
+func TestStartsInSeveralStalledShardsDelayNoOtherShard(t *testing.T) {
+	const shardCount = 4
+	s := newFakeSource(t, shardCount)
+	s.lastIndex, s.replyDuration, s.stalledStart = 5, time.Millisecond, formatShardStart(1)
+	for section := range 30 {
+		start := fmt.Append(formatShardStart(1+section%(shardCount-1)), section)
+		w, err := s.hub.Open(&pb.WatchRequest{Start: start, End: keys.PrefixEnd(start), IncludeExisting: true})
+		require.NoError(t, err)
+		w.Next(func([]byte, error) { t.Error("a start in a stalled shard had a response") })
+	}
+	s.RunFor(2100 * time.Millisecond)
+	for range 10 {
+		require.True(t, s.RunUntil(s.openWatch(1, 0), 10*time.Millisecond))
+		s.RunFor(300 * time.Millisecond)
+	}
+}
+
 // The pool holds 64 copies of the page.
 func TestCrowdOfStartsSharesPagesAndLeavesMemory(t *testing.T) {
 	const watchCount = 200

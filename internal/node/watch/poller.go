@@ -76,7 +76,8 @@ func (p *poller) poll() {
 			delete(h.feeds, f.feedKey)
 		}
 	case p.first.getIndex() == 0 && !p.acquireStartSlot():
-	case f.kind == peerpb.WatchQuery_KIND_START || f.kind == peerpb.WatchQuery_KIND_FOLLOW && !p.isBehind:
+	case f.kind == peerpb.WatchQuery_KIND_START || f.kind == peerpb.WatchQuery_KIND_FOLLOW && !p.isBehind,
+		p.slots != nil && p.slots.isStalled:
 		p.sendQuery(0)
 	default:
 		h.reads.enqueue(p)
@@ -154,6 +155,9 @@ func (p *poller) receiveFailure(q *query, reply *peerpb.WatchReply, now time.Dur
 			"the cursor is ahead of the log of %v: it is damaged, or the shard has returned to an earlier state; start a new watch", s.positions.getOldest().Range))
 		p.pollAfter(0)
 	default:
+		if !q.hasTimedOut && now-q.sendTime >= f.hub.QueryTimeout/4 { // A timeout may mean a full link.
+			p.slots.setStalled(true)
+		}
 		if s.search.recordFailure(q.node, reply.Status, now); f.kind == peerpb.WatchQuery_KIND_FOLLOW {
 			f.separateChildren(s)
 		}
@@ -166,6 +170,7 @@ func (p *poller) receiveChanges(q *query, node ids.NodeID, changes *changeBatch,
 	f, h := p.feed, p.feed.hub
 	p.replyBytes, f.replyDuration = len(changes.Events), now-q.sendTime
 	p.isBehind, h.responseCount = !changes.IsCurrent && p.replyBytes >= minReservedBytes/2, 0
+	p.slots.setStalled(false)
 	if f.applyReply(q, changes, now); q.hasTimedOut {
 		f.wakePollers()
 		return

@@ -11,6 +11,16 @@ type startSlots struct {
 	key       feedKey
 	freeCount int
 	waiting   []*poller
+	// isStalled means that a replica has held a start and then refused it, and none has served one since.
+	// The starts then expect no page, and take nothing of the readBudget, which several such shards would fill.
+	isStalled bool
+}
+
+// setStalled does nothing if s is nil.
+func (s *startSlots) setStalled(isStalled bool) {
+	if s != nil {
+		s.isStalled = isStalled
+	}
 }
 
 func getStartLimit(kind peerpb.WatchQuery_Kind) int {
