@@ -40,3 +40,16 @@ put a transaction before one that was acknowledged before it was sent, which hol
 | | and one intent at a time | 42, 29, 38 | about 13,000 | 9,568; 10,027 | 20, 17, 17 | over 60,000 |
 
 With that fix, any reader who opens a watch can stop the sale. That is worse than the bug, so it was undone.
+
+## A second review
+
+Another model looked for a fix that keeps thousands of checkouts a second on one watched counter. It found none, and built nothing.
+
+| Idea | Why not |
+|---|---|
+| Force the serial order to be that of the prepares: B commits only once A has been decided | That is one intent at a time, with the wait moved to the commit. It takes at least a message between homes for each checkout, and two watched partitions with opposite orders deadlock |
+| Ask the homes of later intents too, and send the transactions whose order is unknown in one response | An answer "undecided" orders B only after the commits that were known before the question. Each newly committed member needs another round about the rest, so the group never closes while checkouts overlap. The events within it would still be unordered |
+| Order by hybrid time, which clients pass on | The order may also pass between two clients by other means, which only a wait for the clocks' error covers |
+
+HANG-65 is not subject to that argument. A write could pass an intent whose home is unavailable if its event were kept in the shard's replicated state, and logged after the intent's release.
+That needs a bounded buffer which survives splits, merges and snapshots, a new kind of effect, and still a wait for reserved counters. It has not been built.
