@@ -11,3 +11,5 @@
 **Cost.** No merge completes beside a node that needs over 15 s to catch up and flush.
 
 **Not chosen.** Waiting for every live node: one broken link or full disk would prevent all merges. A longer timeout: a running merge keeps both parents from splitting in a surge.
+
+**LOAD-51.** Its pauses of 3.1 and 6.9 s were at a split, which this fix does not change. They did not recur in one more run of that script, whose longest gap was 0.37 s, and remain untraced. Its 4.6 s in a merge [may have had two full disks](merge.md#full-disks-and-changes-of-the-replica-count), and was not run again.
