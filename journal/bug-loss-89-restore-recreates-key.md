@@ -10,6 +10,6 @@
 
 **What failed.** My first version missed the fast path for an empty range, which the tester's script did not take. The process test did.
 
-**Cost.** One length test for each written key. Beyond 1,024 ranges in a shard, a guard covers unwritten keys too, which the restore then omits, with exit code 5.
+**Cost.** One length test for each written key. Beyond 1,024 ranges in a shard, a guard covers unwritten keys too, which the restore then omits, with exit code 5; [TOOL-38](bug-tool-38-guards-cover-whole-shard.md) narrowed that.
 
 **Tests.** `TestRestoreRecreatesNoKeyThatWasDeletedBeforeItsLoad`, `TestWriteGuardsStayBoundedAndOmitNoWrite`.

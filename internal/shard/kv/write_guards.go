@@ -12,8 +12,10 @@ import (
 // the loads with a mark. They may cover keys that nobody wrote, but never omit one.
 const (
 	// maxWriteGuardCount bounds what each flush stores, and what all writes together log.
-	maxWriteGuardCount = 1024
+	maxWriteGuardCount = 1536
+	maxExactGuardCount = 1024
 	maxGuardKeyBytes   = 128
+	guardsPerKeyByte   = 16
 )
 
 var tooManyWriteGuards = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "the shard has too many write guards outside this range"}
@@ -39,26 +41,34 @@ func (e *Evaluator) changeWriteGuards(step *pb.RestoreStep, part keys.Range) *pb
 }
 
 func (e *Evaluator) noteGuardedKey(key []byte) {
-	switch {
-	case bytes.HasPrefix(key, []byte(pb.ExpiryProbePrefix)):
-	case len(key) > maxGuardKeyBytes:
-		e.noteGuardedWrite(keys.Range{Start: key[:maxGuardKeyBytes], End: keys.PrefixEnd(key[:maxGuardKeyBytes])})
-	default:
+	if !bytes.HasPrefix(key, []byte(pb.ExpiryProbePrefix)) {
 		e.noteGuardedWrite(keys.Range{Start: key, End: keys.Successor(key)})
 	}
 }
 
-// noteGuardedWrite divides no guard once the shard has too many. It then takes all keys of that guard as written.
 func (e *Evaluator) noteGuardedWrite(written keys.Range) {
 	for _, guard := range e.txns.ListWriteGuards(written) {
-		if guard.IsWritten {
-			continue
+		if !guard.IsWritten {
+			next := guard.WithRange(guard.Range().Intersect(widenRange(written, getGuardKeyBytes(e.txns.CountWriteGuards()))))
+			next.IsWritten = true
+			e.logTxnChange(&statepb.TxnChange{WriteGuard: next})
 		}
-		next := guard.WithRange(guard.Range().Intersect(written))
-		if e.txns.CountWriteGuards() >= maxWriteGuardCount {
-			next = guard.CloneVT()
-		}
-		next.IsWritten = true
-		e.logTxnChange(&statepb.TxnChange{WriteGuard: next})
 	}
+}
+
+// getGuardKeyBytes returns the length of the prefix by which a write is noted. It falls gradually, so that the writes
+// of one prefix soon share a guard, and other prefixes stay unwritten. At zero, no guard is divided.
+func getGuardKeyBytes(guardCount int) int {
+	if guardCount < maxExactGuardCount {
+		return maxGuardKeyBytes
+	}
+	return max(maxWriteGuardCount-guardCount, 0) / guardsPerKeyByte
+}
+
+// widenRange returns the smallest range that covers keyRange, and whose bounds have at most maxBytes.
+func widenRange(keyRange keys.Range, maxBytes int) keys.Range {
+	if keyRange.Start = keyRange.Start[:min(len(keyRange.Start), maxBytes)]; len(keyRange.End) > maxBytes {
+		keyRange.End = keys.PrefixEnd(keyRange.End[:maxBytes])
+	}
+	return keyRange
 }

@@ -38,3 +38,20 @@ func TestWriteGuardsStayBoundedAndOmitNoWrite(t *testing.T) {
 	require.Nil(t, e.changeWriteGuards(step, keys.Range{}))
 	require.False(t, e.txns.HasWriteGuards())
 }
+
+func TestManyWritesOfSomePrefixesLeaveOthersUnwritten(t *testing.T) {
+	const restoreID = 7
+	e := NewEvaluator(1, Base{Retries: &RetryTable{}})
+	step := &pb.RestoreStep{Action: pb.RestoreStep_ACTION_GUARD, Fence: &pb.RestoreFence{RestoreId: restoreID}}
+	require.Nil(t, e.changeWriteGuards(step, keys.Range{Start: []byte{0}}))
+	random, markID := rand.New(rand.NewPCG(1, 1)), binary.BigEndian.AppendUint64(nil, restoreID)
+	for index := range 10 * maxWriteGuardCount {
+		for _, key := range [][]byte{fmt.Appendf(nil, "health/%09d", index), fmt.Appendf(nil, "session/%016x", random.Uint64())} {
+			e.putRecord(hashKey(key), record{})
+			require.True(t, e.txns.IsWrittenSinceGuard(key, markID))
+		}
+	}
+	for _, key := range []string{"cart/1", "order/1", "seat/1", "ticket/1"} {
+		require.False(t, e.txns.IsWrittenSinceGuard([]byte(key), markID), key)
+	}
+}
