@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	markerKeyPrefix       = "\x00unfinished-restore/"
-	restoreMarkerVersion  = 2
-	minRestoreLoadTimeout = 5 * time.Second
+	markerKeyPrefix = "\x00unfinished-restore/"
+	// Version 3 adds GuardID. A release without it would not find the marks, and so would load every key again.
+	restoreMarkerVersion    = 3
+	minRestoreMarkerVersion = 2
+	minRestoreLoadTimeout   = 5 * time.Second
 )
 
 var errMarkerLost = fmt.Errorf("the restore of this backup is %w", ErrInUse)
@@ -50,7 +52,10 @@ type restoreMarker struct {
 func (m *restoreMarker) readValue(ctx context.Context) error {
 	return visitRecords(ctx, m.store, []string{m.key}, func(record client.Record) error {
 		m.version = record.Version
-		if m.version != 0 && (json.Unmarshal(record.Value, &m.value) != nil || m.value.FormatVersion != restoreMarkerVersion) {
+		if m.version == 0 {
+			return nil
+		}
+		if json.Unmarshal(record.Value, &m.value) != nil || m.value.FormatVersion < minRestoreMarkerVersion || m.value.FormatVersion > restoreMarkerVersion {
 			return fmt.Errorf("%w: another release began this restore; finish it with that release", ErrResumeMismatch)
 		}
 		return nil

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -171,4 +172,19 @@ func TestRestoreKeepsRecordThatAnotherClientWritesMeanwhile(t *testing.T) {
 	}
 	require.ErrorContains(t, verified.Restore(t.Context(), target, new(Progress)), "another client wrote")
 	require.Equal(t, sale, target.records[sale.Key])
+}
+
+func TestOnlyEarlierAndOwnMarkersAreResumed(t *testing.T) {
+	directory, _ := createBackup(t, newFilledCluster(t, rand.New(rand.NewPCG(1, 0)), 50))
+	verified, err := Verify(t.Context(), directory, new(Progress))
+	require.NoError(t, err)
+	for version, expected := range map[int]error{1: ErrResumeMismatch, 2: nil, 3: nil, 4: ErrResumeMismatch} {
+		target := newFakeCluster()
+		marker := client.Record{Key: verified.getMarkerKey(), Value: fmt.Appendf(nil, `{"format_version":%d,"load_id":"load"}`, version)}
+		require.NoError(t, target.Load(t.Context(), []client.Record{marker}))
+		require.ErrorIs(t, verified.Resume(t.Context(), target, new(Progress)), expected, version)
+	}
+	run := verified.newRestoreRun(newFakeCluster(), new(Progress))
+	require.NoError(t, run.takeOwnership(t.Context()))
+	require.Greater(t, run.marker.getValue().FormatVersion, 2, "v0.5.0 would resume with other marks")
 }
