@@ -1,6 +1,7 @@
 package data_test
 
 import (
+	"context"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -177,4 +178,39 @@ func TestSupersededPrefixRestoreFailsWhileItsKeysStayFenced(t *testing.T) {
 		}
 	}}, directory, false)
 	require.ErrorIs(t, err, backup.ErrInUse)
+}
+
+func TestWatchListsNoHalfRestoredPrefix(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	store, second := connect(t, cluster.Endpoints()...), connect(t, cluster.Endpoints()...)
+	loadKeys(t, store, "sold", "seat/a", "seat/b")
+	directory := createBackup(t, cluster)
+	require.Error(t, replaceSeats(t, hookedStore{second, func(step *pb.RestoreStep) {
+		if step.Action == pb.RestoreStep_ACTION_LOAD {
+			second.Close()
+		}
+	}}, directory, false))
+	listExisting := func(ctx context.Context, prefix string) (existingKeys []string, isEstablished bool) {
+		for changes, err := range store.Watch(ctx, prefix, client.PrefixEnd(prefix), client.WatchOptions{IncludeExisting: true}) {
+			for _, event := range changes.Events {
+				assert.Equal(t, client.EventExisting, event.Kind)
+				existingKeys = append(existingKeys, event.Key)
+			}
+			if err != nil || changes.Established {
+				return existingKeys, err == nil
+			}
+		}
+		return existingKeys, false
+	}
+	ctx, listed := harness.NewContext(t), make(chan []string, 1)
+	go func() {
+		existingKeys, _ := listExisting(ctx, "seat/")
+		listed <- existingKeys
+	}()
+	_, isEstablished := listExisting(ctx, "order/")
+	require.True(t, isEstablished, "other keys of the shard keep serving")
+	require.Never(t, func() bool { return len(listed) > 0 }, time.Second, 10*time.Millisecond)
+	require.NoError(t, replaceSeats(t, store, directory, true))
+	require.Equal(t, []string{"seat/a", "seat/b"}, <-listed)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/changefeed"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 )
@@ -85,6 +86,8 @@ func (w *watchQueries) readStart(q *watchQuery) {
 		q.done(&peerpb.WatchReply{})
 	} else if q.Kind == peerpb.WatchQuery_KIND_START {
 		q.done(reply)
+	} else if kv.CheckRestored(a.Txns, keys.Range{Start: reply.Start, End: reply.End}) != nil {
+		q.done(&peerpb.WatchReply{}) // The records are half restored, so the start waits as for an unavailable shard.
 	} else if blockers := a.Txns.FindPostponedExpiries(keys.Range{Start: reply.Start, End: reply.End}, a.LogTime); len(blockers) > 0 {
 		q.refuseLocked(blockers)
 	} else if snapshot, err := a.store.Snapshot(); err != nil {
