@@ -77,6 +77,9 @@ func Create(ctx context.Context, source Source, location string, options CreateO
 	if err != nil {
 		return nil, err
 	}
+	if filled, isFilled := source.(*FilledSource); isFilled && filled.earlier != nil && filled.GetFillTime().Before(unfinished.header.StartedAt) {
+		unfinished.header.StartedAt = filled.GetFillTime() // The lost ranges lack every later write.
+	}
 	return unfinished.finish(ctx)
 }
 

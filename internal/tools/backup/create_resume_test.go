@@ -121,6 +121,14 @@ func TestFilledBackupLacksIdempotencyResults(t *testing.T) {
 	require.False(t, manifest.HasAllIdempotencyResults())
 }
 
+func TestFilledBackupHasTimeOfItsOldestRange(t *testing.T) {
+	filled := newFilledSource(t, newFakeCluster("\x40"))
+	filled.earlier.Manifest.StartedAt = time.Now().Add(-time.Hour).UTC()
+	manifest, err := Create(t.Context(), filled, t.TempDir(), CreateOptions{PerShard: true}, new(Progress))
+	require.NoError(t, err)
+	require.Equal(t, filled.GetFillTime(), manifest.StartedAt)
+}
+
 func TestBackupDiscardsCaptureOfHalfRestoredKeys(t *testing.T) {
 	cluster, directory := newFilledCluster(t, rand.New(rand.NewPCG(1, 0)), 200), t.TempDir()
 	cluster.beforeRead = func() error { return status.Error(codes.FailedPrecondition, "keys are being restored") }
