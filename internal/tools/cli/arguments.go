@@ -86,11 +86,13 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if path == "-" {
 		return io.NopCloser(command.InOrStdin()), nil
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, withExitCode(exitUsage, err)
-	}
-	return file, nil
+	return callUnlessInterrupted(command.Context(), func() (io.ReadCloser, error) {
+		file, err := os.Open(path) // A FIFO blocks until it has a writer.
+		if err != nil {
+			return nil, withExitCode(exitUsage, err)
+		}
+		return file, nil
+	})
 }
 
 // readInput reads all of openInput, which must hold at most maxBytes.
@@ -100,7 +102,7 @@ func readInput(command *cobra.Command, path string, maxBytes int) ([]byte, error
 		return nil, err
 	}
 	defer input.Close()
-	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
+	data, err := callUnlessInterrupted(command.Context(), func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, int64(maxBytes)+1)) })
 	if len(data) > maxBytes {
 		return nil, newUsageError("input %q is larger than the limit of %d bytes", path, maxBytes)
 	}

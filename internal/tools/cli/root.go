@@ -30,7 +30,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	output := &trackedWriter{writer: stdout}
+	output := &trackedWriter{ctx: ctx, writer: stdout}
 	root.SetOut(output)
 	root.SetErr(stderr)
 	started := false
@@ -71,13 +71,14 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 }
 
 type trackedWriter struct {
+	ctx        context.Context
 	writer     io.Writer
 	hasWritten bool
 }
 
 func (w *trackedWriter) Write(data []byte) (int, error) {
 	w.hasWritten = true
-	return w.writer.Write(data)
+	return callUnlessInterrupted(w.ctx, func() (int, error) { return w.writer.Write(data) })
 }
 
 // jsonError is the result, under --output json, of a command that fails before it has another.
