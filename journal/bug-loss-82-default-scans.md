@@ -8,6 +8,6 @@
 
 **What remains.** With a `limit` and no cursor, the pages can still be torn. [No server can prevent that](bug-limit-2-divided-partitions.md#what-remains-two-reads) without making the second page stale, and refusing the first would forbid reading a partition's first records. The page says `divides_partition`.
 
-**Tests.** `TestScanWithDefaultFieldsDividesNoPartition`, and `TestKnownBugPagesWithLimitAndNoCursorTearTransaction` for the rest. `TestPageFromNextStartIsCurrent` and three stress workloads now name the largest limit, which gives the same pages as none did.
+**Tests.** `TestScanWithDefaultFieldsDividesNoPartition`, and `TestKnownBugPagesWithLimitAndNoCursorTearTransaction` for the rest. `TestPageFromNextStartIsCurrent` and three stress workloads now name the largest limit, which keeps their load on large partitions. The directory scanned with default fields too, which became [HANG-72](bug-hang-72-long-history-stops-directory.md).
 
-**Cost.** A program that scans a large partition with default fields now fails until it sets one of them.
+**Cost.** A program that scans a large partition with default fields now fails until it sets one of them. A partition with over 200,000 expired or deleted rows counts as large until it is swept.
