@@ -9,3 +9,5 @@
 **Test.** `TestLocksOfAllShardsShareOnePool`. The tester's script peaked at 377 to 417 MiB in two runs on a shared machine.
 
 **Cost.** With 512 MiB, about two transactions of 15 MiB fit at once. In the script, which retries at once, 0 and 1 transactions applied, against 5 of 2,215 in the tester's run before: the attempts each take part of the pool, and are then refused.
+
+A model's review ran such transactions on distinct keys through the Go client, for 6 s, once each on a shared machine. With 1, 3 and 8 callers, 11, 5 and 12 applied, and 3 failed. On v0.5.0, 47, 34 and 25 did, but its nodes peaked at 514 to 660 MiB, against 381 to 402.

@@ -31,7 +31,7 @@ func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 		s.Greater(s.leader.Node().GetTxnStats().LockCount, 20)
 		operation := s.sendTxn(s.other, request.CloneVT())
 		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		s.Less(operation.getLatency(), maxLockDelay)
+		s.Less(operation.getLatency(), 1200*time.Millisecond, "after 1 s, the request must abort even the youngest holders")
 		s.RunFor(5 * time.Second)
 		s.follower.Kill()
 		lost.Release()
