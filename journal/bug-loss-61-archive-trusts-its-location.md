@@ -15,4 +15,4 @@ The model testers `archive` and `contracts` found it. A model wrote the fix and 
 
 **Cost.** One `HEAD` for each segment and each piece of a base, and one read of a segment for each change of leader.
 
-**What remains.** Nothing reads older files back, so the loss of one that is not a shard's latest shows only in a restore, with exit code 9.
+**What remains.** The loss of an older file showed only in a restore, until [LOSS-96](bug-loss-96-lost-log-of-parent.md).

@@ -54,3 +54,27 @@ func TestFormerReplicaReportsLogUntilItIsArchived(t *testing.T) {
 	c.waitUntilArchived()
 	require.Len(t, c.store.ListObjects("bases/"), 1)
 }
+
+func TestBaseFollowsLossOfParentsLogDuringOutage(t *testing.T) {
+	t.Parallel()
+	c := newArchivedCluster(t, Options{Seed: *firstSeed})
+	c.startArchive(secondsPerDay, secondsPerDay)
+	snapshot := c.store.ListObjects("")
+	c.putValue("p02#a", string(make([]byte, 32<<10))) // No later segment replaces this one.
+	c.putValue("p09#a", "lost by the store")
+	c.waitUntilArchived()
+	c.RunFor(5 * time.Second)
+	for _, file := range c.store.ListObjects("") {
+		if !slices.Contains(snapshot, file) {
+			require.NoError(t, c.store.Delete(t.Context(), file))
+		}
+	}
+	c.store.IsUnavailable.Store(true)
+	c.Split("p08#", pb.Cut_CUT_LINK)
+	c.RunFor(5 * time.Second)
+	c.store.IsUnavailable.Store(false)
+	c.RunFor(10 * time.Second)
+	c.waitUntilArchived()
+	c.requireRestoredValue(0, "p09#a", "lost by the store")
+	require.Len(t, c.store.ListObjects("bases/"), 3)
+}

@@ -117,9 +117,9 @@ type session struct {
 	shards map[ids.ShardID]*shardTask
 
 	// archive is nil unless the latest check has found this cluster's header. A volume that is not mounted has none.
-	archive                      *archive.Archive
-	store                        objectstore.Store
-	headerCheck, base, retention schedule
+	archive                                    *archive.Archive
+	store                                      objectstore.Store
+	headerCheck, base, retention, lineageCheck schedule
 	// cancelRevokedBase is nil unless a base holds a snapshot.
 	cancelRevokedBase func()
 	// finishFailedBase, if set, completes or deletes the last base. No other starts meanwhile.
@@ -154,6 +154,9 @@ type shardTask struct {
 	// finishedBase is the last that this node has written.
 	finishedBase                 archive.BaseName
 	nextBaseTime, baseRetryDelay time.Duration
+	nextLineageCheckTime         time.Duration
+	// lostThrough is the uploader's, as a check of the lineage has found it.
+	lostThrough ids.Index
 	// uploader is a copy while a step runs.
 	uploader uploader
 }
@@ -208,6 +211,7 @@ func (a *Archiver) Tick() {
 		a.checkHeaderLocked(s)
 		a.startBaseLocked(s)
 		a.startRetentionLocked(s)
+		a.startLineageCheckLocked(s)
 	}
 }
 
@@ -324,8 +328,9 @@ func (a *Archiver) startStepLocked(s *session, task *shardTask) {
 		return
 	}
 	s.uploadCount++
+	task.uploader.lostThrough = max(task.uploader.lostThrough, task.lostThrough)
 	current := &step{
-		uploader: task.uploader, Log: task.log, archive: s.archive, logger: a.Logger, now: a.Runtime.Elapsed(),
+		uploader: task.uploader, Log: task.log, archive: s.archive, runtime: a.Runtime, logger: a.Logger, now: a.Runtime.Elapsed(),
 		maxSegmentBytes: min(a.MemoryBytes/(2*maxUploadCount), maxSegmentBytes, a.FileBytes),
 		isStoreSlow:     a.Runtime.Elapsed() < s.slowUntil, openTime: s.openTime,
 	}
@@ -362,9 +367,13 @@ func (s *session) listLeaders() (tasks []*shardTask) {
 	return tasks
 }
 
+// getMaintenanceInterval separates the runs of the retention, and the checks of a shard's lineage.
+func (s *session) getMaintenanceInterval() time.Duration {
+	return min(time.Duration(s.config.RetentionSeconds)*time.Second/4, time.Hour)
+}
+
 // startRetentionLocked makes the leader of the first shard delete expired files.
 func (a *Archiver) startRetentionLocked(s *session) {
-	const maxInterval = time.Hour
 	now, isConfirmed := a.Host.ReadClusterTime()
 	if s.archive == nil || !isConfirmed || !s.retention.isDue(a.Runtime.Elapsed()) ||
 		!slices.ContainsFunc(s.listLeaders(), func(task *shardTask) bool { return len(task.log.Shard.Start) == 0 }) {
@@ -381,7 +390,7 @@ func (a *Archiver) startRetentionLocked(s *session) {
 			return nil
 		}
 		return err
-	}, func(error) { s.retention.nextTime = a.Runtime.Elapsed() + min(retention/4, maxInterval) })
+	}, func(error) { s.retention.nextTime = a.Runtime.Elapsed() + s.getMaintenanceInterval() })
 }
 
 // GetArchivedIndex returns the index through which the archive needs nothing of group, a final log of shard with the given position.

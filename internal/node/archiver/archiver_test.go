@@ -3,12 +3,17 @@ package archiver
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
 func startArchivedNode(t *testing.T) (*fakeNode, *hookedStore) {
@@ -127,4 +132,41 @@ func TestRestorableTimeStaysWhileKeysAreHalfRestored(t *testing.T) {
 		node.runFor(10 * time.Second)
 		require.Greater(t, node.getRestorableTime(), clearTime)
 	})
+}
+
+func TestOlderCopyWritesNothingIfRetentionHasDeletedItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, store := startArchivedNode(t)
+		rolledBack := original.cloneNode(t, store)
+		require.NoError(t, objectstore.DeleteObjects(t.Context(), store, slices.Concat(store.ListObjects("log/"), store.ListObjects("bases/"))))
+		childBase := &archive.Base{
+			BaseName: archive.BaseName{Time: original.Runtime.Now(), Shard: testShard + 1},
+			Pieces:   []piece.Descriptor{{File: store.ListObjects("pieces/")[0]}},
+		}
+		require.NoError(t, (&archive.Archive{Store: store, ClusterID: testClusterID}).WriteBase(t.Context(), childBase))
+		files := store.ListObjects("")
+		rolledBack.runFor(time.Minute)
+		require.Contains(t, rolledBack.GetStatus().Error, "later entries than the leader's log")
+		require.Equal(t, files, store.ListObjects(""))
+	})
+}
+
+func TestBaseFollowsLossOfOlderFile(t *testing.T) {
+	for _, directory := range []string{"bases/", "pieces/", "log/"} {
+		t.Run(directory, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node, store := startArchivedNode(t)
+				node.appendEntries(500) // No later segment replaces this one.
+				node.runFor(10 * time.Second)
+				olderFiles := store.ListObjects(directory)
+				node.appendEntries(500)
+				node.runFor(10 * time.Second)
+				lossTime := node.Runtime.Now()
+				require.NoError(t, objectstore.DeleteObjects(t.Context(), store, olderFiles))
+				node.runFor(time.Hour)
+				require.Greater(t, node.position.BaseTimeMicros, int64(lossTime))
+				require.Greater(t, int64(node.getRestorableTime()), node.position.BaseTimeMicros)
+			})
+		})
+	}
 }

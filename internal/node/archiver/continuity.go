@@ -92,7 +92,11 @@ func (s *step) adoptChain(ctx context.Context) error {
 		after--
 	}
 	chain, err := s.listOwnChain(ctx, after)
-	if err == nil && chain.Through < index {
+	hasDescendant := false
+	if err == nil && len(chain.Segments) == 0 && s.Position.HasBase() { // The retention deletes the whole log of a shard that has ended.
+		hasDescendant, err = s.archive.HasDescendantBase(ctx, s.runtime, s.Shard, ids.Timestamp(s.Position.BaseTimeMicros))
+	}
+	if err == nil && chain.Through < index && !hasDescendant {
 		s.recordLoss(index)
 		chain, err = s.listOwnChain(ctx, index)
 	}
@@ -100,7 +104,7 @@ func (s *step) adoptChain(ctx context.Context) error {
 		return err
 	}
 	// Being ahead proves nothing, since a leader can lag or be deposed.
-	s.isAhead = chain.Through > s.Through || chain.AfterGap != nil && chain.AfterGap.After >= s.Through
+	s.isAhead = hasDescendant || chain.Through > s.Through || chain.AfterGap != nil && chain.AfterGap.After >= s.Through
 	switch {
 	case !s.isAhead:
 		s.Position.Index, s.archivedTime = uint64(chain.Through), chain.Time

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/archive"
 )
@@ -42,7 +43,7 @@ type uploader struct {
 	replaced *archive.SegmentName
 	// pollTime is the time of the last step if that found entries missing, and otherwise zero. So an outage is no part of a stall.
 	pollTime time.Duration
-	// isAhead means that the last listing had entries beyond the leader's log.
+	// isAhead means that the last listing had entries beyond the leader's log, or a base of a descendant.
 	isAhead bool
 	// lostThrough, if set, is the end of the log when the archive was found to lack a segment. No base up to it is usable.
 	lostThrough ids.Index
@@ -63,6 +64,7 @@ type step struct {
 	uploader
 	Log
 	archive         *archive.Archive
+	runtime         env.Runtime
 	logger          *slog.Logger
 	now             time.Duration
 	maxSegmentBytes int64
