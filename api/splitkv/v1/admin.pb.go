@@ -1150,9 +1150,11 @@ func (x *TableIndexStatus) GetMemoryShort() bool {
 }
 
 type SetNodeStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	State         Node_State             `protobuf:"varint,2,opt,name=state,proto3,enum=splitkv.v1.Node_State" json:"state,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	State  Node_State             `protobuf:"varint,2,opt,name=state,proto3,enum=splitkv.v1.Node_State" json:"state,omitempty"`
+	// Removes the node despite its unarchived_log_count, because the shards' leaders report that the archive lacks no entry.
+	LogsArchived  bool `protobuf:"varint,240,opt,name=logs_archived,json=logsArchived,proto3" json:"logs_archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1201,13 @@ func (x *SetNodeStateRequest) GetState() Node_State {
 		return x.State
 	}
 	return Node_STATE_UNSPECIFIED
+}
+
+func (x *SetNodeStateRequest) GetLogsArchived() bool {
+	if x != nil {
+		return x.LogsArchived
+	}
+	return false
 }
 
 type SetNodeStateResponse struct {
@@ -2853,10 +2862,11 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vlimit_bytes\x18\x01 \x01(\x04R\n" +
 	"limitBytes\x12%\n" +
 	"\x0erequired_bytes\x18\x02 \x01(\x04R\rrequiredBytes\x12!\n" +
-	"\fmemory_short\x18\x03 \x01(\bR\vmemoryShort\"\\\n" +
+	"\fmemory_short\x18\x03 \x01(\bR\vmemoryShort\"\x82\x01\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"F\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\x12$\n" +
+	"\rlogs_archived\x18\xf0\x01 \x01(\bR\flogsArchived\"F\n" +
 	"\x14SetNodeStateResponse\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.splitkv.v1.NodeStatusR\x06status\".\n" +
 	"\x14SetAutomationRequest\x12\x16\n" +

@@ -83,7 +83,7 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 	case *directorypb.Call_AllocateSplit:
 		return l.allocateSplit(request.AllocateSplit, now)
 	case *directorypb.Call_SetNodeState:
-		return l.setNodeState(ids.NodeID(request.SetNodeState.GetNodeId()), request.SetNodeState.GetState(), now)
+		return l.setNodeState(request.SetNodeState, now)
 	case *directorypb.Call_RetireNodes:
 		return l.retireNodes(request.RetireNodes)
 	case *directorypb.Call_SetAutomation:
@@ -130,7 +130,8 @@ func (l *leader) allocateSplit(request *directorypb.AllocateSplit, now time.Dura
 	}
 }
 
-func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Duration) *directorypb.Answer {
+func (l *leader) setNodeState(request *pb.SetNodeStateRequest, now time.Duration) *directorypb.Answer {
+	id, state := ids.NodeID(request.GetNodeId()), request.GetState()
 	m := l.registry.find(id)
 	if m == nil {
 		return newRefusal(codes.NotFound, "node %d does not exist", id)
@@ -151,7 +152,7 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 		return newRefusal(codes.FailedPrecondition, "node %d was removed; empty its data directory to join under a new ID", id)
 	case state == pb.Node_STATE_REMOVED && status.Live && replicaCount > 0:
 		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
-	case state == pb.Node_STATE_REMOVED && status.Load.UnarchivedLogCount > 0:
+	case state == pb.Node_STATE_REMOVED && status.Load.UnarchivedLogCount > 0 && !request.LogsArchived:
 		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d logs that the archive lacks; drain it first", id, status.Load.UnarchivedLogCount)
 	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < voterCount:
 		return newRefusal(codes.FailedPrecondition,

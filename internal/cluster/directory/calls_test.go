@@ -16,13 +16,25 @@ func TestRemovalCountsReplicasThatNoDescriptorLists(t *testing.T) {
 	c.scheduler.RunFor(liveTimeout)
 	l := c.getSystemLeader().service.leader
 	now, m := l.service.getElapsed(), l.registry.find(id)
-	require.Zero(t, l.setNodeState(id, pb.Node_STATE_DRAINING, now).Code)
+	require.Zero(t, l.setNodeState(&pb.SetNodeStateRequest{NodeId: uint64(id), State: pb.Node_STATE_DRAINING}, now).Code)
 	for _, m.load = range []*pb.NodeLoad{{ReplicaCount: 1}, {DamagedReplicaCount: 1}} {
 		require.EqualValues(t, 1, l.describeNodes(now)[id-1].Load.ReplicaCount)
-		require.EqualValues(t, codes.FailedPrecondition, l.setNodeState(id, pb.Node_STATE_REMOVED, now).Code)
+		require.EqualValues(t, codes.FailedPrecondition, l.setNodeState(&pb.SetNodeStateRequest{NodeId: uint64(id), State: pb.Node_STATE_REMOVED}, now).Code)
 	}
 	m.load = &pb.NodeLoad{ReplicaCount: 1, FrozenReplicaCount: 1}
-	require.Zero(t, l.setNodeState(id, pb.Node_STATE_REMOVED, now).Code)
+	require.Zero(t, l.setNodeState(&pb.SetNodeStateRequest{NodeId: uint64(id), State: pb.Node_STATE_REMOVED}, now).Code)
+}
+
+func TestRemovalOfNodeWithUnarchivedLogsNeedsConfirmation(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 1})
+	id := c.addNode().getID()
+	c.scheduler.RunFor(liveTimeout)
+	l := c.getSystemLeader().service.leader
+	now, request := l.service.getElapsed(), &pb.SetNodeStateRequest{NodeId: uint64(id), State: pb.Node_STATE_REMOVED}
+	l.registry.find(id).load = &pb.NodeLoad{UnarchivedLogCount: 1}
+	require.EqualValues(t, codes.FailedPrecondition, l.setNodeState(request, now).Code)
+	request.LogsArchived = true
+	require.Zero(t, l.setNodeState(request, now).Code)
 }
 
 func TestSplitThatNeverBeganEndsWithTheNextOne(t *testing.T) {

@@ -120,6 +120,8 @@ type ArchiveStatus struct {
 	ShardCount           int        `json:"shard_count"`
 	RestorableShardCount int        `json:"restorable_shard_count"`
 	Errors               []string   `json:"errors"`
+	// AwaitsEntries means that a leader expects another node to upload entries that it lacks.
+	AwaitsEntries bool `json:"-"`
 }
 
 // GetArchiveStatus asks every live node.
@@ -141,6 +143,7 @@ func GetArchiveStatus(ctx context.Context, admin *adminclient.Client) (*ArchiveS
 			result.Errors = append(result.Errors, fmt.Sprintf("node %d: %s", node.Id, message))
 		}
 		for _, shard := range response.GetArchive().GetShards() {
+			result.AwaitsEntries = result.AwaitsEntries || len(shard.Position.GetMissingSpans()) > 0
 			if micros := shard.Position.GetRestorableTimeMicros(); micros != 0 && shard.Position.ArchiveId == config.Id {
 				restorable, earliest = restorable.Add(keys.Range{Start: shard.Start, End: shard.End}), min(earliest, micros)
 				since = max(since, shard.Position.RestorableSinceMicros)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/enumname"
+	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
 func newNodeStateCommand(options *globalOptions, name, summary string, state pb.Node_State) *cobra.Command {
@@ -26,12 +28,13 @@ func newNodeStateCommand(options *globalOptions, name, summary string, state pb.
 			if err != nil {
 				return err
 			}
+			var archived archiveWait
 			if state == pb.Node_STATE_REMOVED && node.State != state || state == pb.Node_STATE_DRAINING && !detach {
-				if err := drainNode(command, admin, node.Id); err != nil {
+				if err := drainNode(command, admin, node.Id, &archived); err != nil {
 					return err
 				}
 			}
-			response, err := admin.SetNodeState(command.Context(), &pb.SetNodeStateRequest{NodeId: node.Id, State: state})
+			response, err := admin.SetNodeState(command.Context(), &pb.SetNodeStateRequest{NodeId: node.Id, State: state, LogsArchived: archived.isDone})
 			if err != nil {
 				return err
 			}
@@ -50,8 +53,23 @@ func newNodeStateCommand(options *globalOptions, name, summary string, state pb.
 	return command
 }
 
+// archiveWait finds out from the leaders that the archive needs no log of an empty node, which only a node with access to the store can see itself.
+type archiveWait struct {
+	// start is a time of the cluster at which the node had no replica.
+	start  time.Time
+	isDone bool
+}
+
+func (w *archiveWait) observeStatus(status *backup.ArchiveStatus) {
+	through := status.RestorableThrough
+	if through != nil && w.start.IsZero() {
+		w.start = through.Add(time.Duration(*status.LagSeconds * float64(time.Second)))
+	}
+	w.isDone = through != nil && through.After(w.start) && !status.AwaitsEntries
+}
+
 // drainNode marks a node as draining and waits until no shard has it as a member.
-func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64) error {
+func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64, archived *archiveWait) error {
 	ctx := command.Context()
 	if _, err := admin.SetNodeState(ctx, &pb.SetNodeStateRequest{NodeId: nodeID, State: pb.Node_STATE_DRAINING}); err != nil {
 		return err
@@ -78,6 +96,16 @@ func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64)
 				return false, err
 			}
 			shards = append(shards, listing.Shards...)
+		}
+		if node.Load.GetReplicaCount() > 0 {
+			*archived = archiveWait{}
+		} else if node.Load.GetUnarchivedLogCount() > 0 {
+			status, err := backup.GetArchiveStatus(ctx, admin)
+			if err != nil {
+				return false, err
+			} else if archived.observeStatus(status); archived.isDone {
+				node.Load.UnarchivedLogCount = 0
+			}
 		}
 		reason := describeDrainWait(cluster, node, shards)
 		if reason != "" {

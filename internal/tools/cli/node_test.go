@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/shard/recovery"
+	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
 func newShardOnNodes(nodeIDs ...uint64) *pb.ShardStatus {
@@ -64,4 +66,18 @@ func TestConfirmDiskIsAdvisedOnlyForUnservedKeys(t *testing.T) {
 	removeNeedlessAdvice(t.Context(), singleShardAdmin{shard: &pb.ShardStatus{}}, []*pb.ShardStatus{replica})
 	require.NotContains(t, replica.UnavailableReason, "confirm-disk")
 	require.Contains(t, replica.UnavailableReason, "nodes [2 3] have not answered")
+}
+
+func TestDrainEndsOnceLeadersHaveArchivedALaterTime(t *testing.T) {
+	var wait archiveWait
+	isDoneAt := func(seconds int64, awaitsEntries bool) bool {
+		wait.observeStatus(&backup.ArchiveStatus{RestorableThrough: new(time.Unix(seconds, 0)), LagSeconds: new(3.0), AwaitsEntries: awaitsEntries})
+		return wait.isDone
+	}
+	wait.observeStatus(&backup.ArchiveStatus{})
+	require.False(t, wait.isDone)
+	require.False(t, isDoneAt(100, false))
+	require.False(t, isDoneAt(102, false))
+	require.False(t, isDoneAt(104, true))
+	require.True(t, isDoneAt(104, false))
 }
