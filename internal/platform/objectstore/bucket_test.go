@@ -271,3 +271,16 @@ func TestKnownBugRoleOfProfileIsIgnored(t *testing.T) {
 	value, err := chain.Retrieve()
 	knownbugs.ExpectFailure(t, "TOOL-28", err == nil && value.AccessKeyID == "machine", fmt.Sprintf("requests use the key %q", value.AccessKeyID))
 }
+
+// A stream has the same limit, but reaches it only after it has sent all parts.
+func TestKnownBugPieceAbove156GiBIsRefused(t *testing.T) {
+	var err error
+	runWithBucket(t, func(t *testing.T, openBucket func(transportFunc) *bucket) {
+		store := openBucket(func(*http.Request) (*http.Response, error) {
+			return newErrorResponse(http.StatusForbidden, "AccessDenied"), nil
+		})
+		require.ErrorContains(t, store.Put(t.Context(), "piece", iotest.ErrReader(io.EOF), 156<<30), "Access Denied")
+		err = store.Put(t.Context(), "piece", iotest.ErrReader(io.EOF), 157<<30)
+	})
+	knownbugs.ExpectFailure(t, "TOOL-28", !strings.Contains(fmt.Sprint(err), "Access Denied"), fmt.Sprintf("no request is sent: %v", err))
+}
