@@ -12,4 +12,6 @@ A model found it while reviewing the fix of LOSS-61, and wrote the fix and this 
 
 **Cost.** For each shard and hour: a listing of the bases and of its log since its base, a read of that base, and a `HEAD` for each piece. A node checks one shard at a time. The time was not measured.
 
+**A false loss.** Logs of the simulation showed 5 reports of a lost segment in 40 runs that lost none. A child whose parent's log arrived before its own first entry looked for its position in a segment of its own, and took a needless base. It now keeps awaiting that log until it has a segment. A repeat with more seeds had no such report, and `TestChildWithoutEntriesKeepsBaseOfParent` covers it.
+
 **What remains.** Only a restore finds changed bytes in a file, or the loss of one that precedes the latest base.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/cluster/archive"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/piece"
@@ -169,4 +170,28 @@ func TestBaseFollowsLossOfOlderFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChildWithoutEntriesKeepsBaseOfParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parent, cutoverIndex = testShard - 1, 5
+		ctx, store := t.Context(), &hookedStore{}
+		child, files := newFakeNode(t, store), &archive.Archive{Store: store, ClusterID: testClusterID}
+		child.appendEntries(cutoverIndex)
+		cutover, err := child.log.Entries(cutoverIndex, cutoverIndex+1, 0)
+		require.NoError(t, err)
+		_, _, err = files.WriteSegment(ctx, parent, 0, cutover, archive.Cutover{Children: []*pb.Shard{{Id: testShard}}})
+		require.NoError(t, err)
+		name := archive.BaseName{Time: child.hybridTime, Shard: parent, Index: cutoverIndex - 1}
+		require.NoError(t, objectstore.WriteObject(ctx, store, name.NamePiece(0), nil))
+		require.NoError(t, files.WriteBase(ctx, &archive.Base{BaseName: name, Pieces: []piece.Descriptor{{File: name.NamePiece(0)}}}))
+		child.position = (&pb.ArchivePosition{
+			ArchiveId: child.GetConfig().Id, Index: uint64(name.Index), BaseIndex: uint64(name.Index), BaseTimeMicros: int64(name.Time),
+		}).SkipThrough(parent, cutoverIndex)
+
+		child.runFor(10 * time.Second)
+		require.Greater(t, child.getRestorableTime(), name.Time)
+		require.Empty(t, child.position.MissingSpans)
+		require.Len(t, store.ListObjects("bases/"), 1)
+	})
 }

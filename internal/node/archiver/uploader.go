@@ -83,7 +83,8 @@ func (s *step) run(ctx context.Context) (err error) {
 	s.pollTime = 0
 	if s.isCurrent, s.Position = false, s.Position.CloneVT(); !s.IsLeader {
 		err = s.fillArchive(ctx, wasCurrent)
-	} else if err = s.extendArchive(ctx, wasCurrent); err == nil {
+	} else if err = s.extendArchive(ctx, wasCurrent); err == nil && (s.isCurrent || s.isPositionInOwnSegment()) {
+		// Until a child has a segment, only its spans show that none should hold its position.
 		err = s.pollMissingSpans(ctx, sincePoll)
 	}
 	if err == nil || errors.Is(err, errLogChanged) || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
