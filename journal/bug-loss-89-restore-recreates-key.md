@@ -10,6 +10,6 @@
 
 **What failed.** My first version missed the fast path for an empty range, which the tester's script did not take. The process test did.
 
-**Cost.** One length test for each written key. Beyond 1,024 ranges in a shard, a guard covers unwritten keys too, which the restore then omits, with exit code 5; [TOOL-38](bug-tool-38-guards-cover-whole-shard.md) narrowed that.
+**Cost.** One length test for each written key. On a crowded machine, three nodes took a median of 8.7 s of CPU for 480,000 plain writes, and 8.3 s with v0.5.0; the runs ranged from 7.8 to 10.2 s, and one disturbed pair is omitted. `BenchmarkEvaluate` took at least 486 ns with the test and 478 ns without (medians of 42 runs: 779 and 742). Beyond 1,024 ranges in a shard, a guard covers unwritten keys too, which the restore then omits, with exit code 5; [TOOL-38](bug-tool-38-guards-cover-whole-shard.md) narrowed that.
 
 **Tests.** `TestRestoreRecreatesNoKeyThatWasDeletedBeforeItsLoad`, `TestWriteGuardsStayBoundedAndOmitNoWrite`.
