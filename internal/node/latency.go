@@ -18,5 +18,9 @@ func (n *Node) ListSlowRequests(query *pb.ListSlowRequestsRequest) []*pb.SlowReq
 
 // GetLatencyHistory returns what this node has served in the shards that overlapped span.
 func (n *Node) GetLatencyHistory(span keys.Range) *pb.GetLatencyHistoryResponse {
-	return n.shared.Latency.GetHistory(span, n.shared.Runtime.Elapsed())
+	now := n.shared.Runtime.Elapsed()
+	history := n.shared.Latency.GetHistory(span, now)
+	// Nobody asks a removed node for its history.
+	history.CompleteSinceMicros = max(history.CompleteSinceMicros, history.TimeMicros+(n.Directory().GetLastRemovalTime()-now).Microseconds())
+	return history
 }

@@ -152,3 +152,17 @@ func TestListingsOfUnavailableShardsSayUnknown(t *testing.T) {
 	require.NoError(t, cluster.Kill(1))
 	waitForText(t, listShards, "unknown 1,2,3 unknown unknown unknown unknown unavailable")
 }
+
+func TestHistoryIsPartialBeforeRemovalOfNode(t *testing.T) {
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	index, err := cluster.AddNode(harness.NewContext(t))
+	require.NoError(t, err)
+	getHistory := func() *pb.GetLatencyHistoryResponse {
+		history, err := cluster.Admin().GetLatencyHistory(harness.NewContext(t), &pb.GetLatencyHistoryRequest{})
+		require.NoError(t, err)
+		return history
+	}
+	before := getHistory()
+	harness.RunOn(t, cluster, "node", "remove", fmt.Sprint(uint64(cluster.NodeID(index)))).RequireSuccess(t)
+	waitForText(t, func() string { return fmt.Sprint(getHistory().CompleteSinceMicros > before.TimeMicros) }, "true")
+}

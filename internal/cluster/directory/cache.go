@@ -28,6 +28,8 @@ type cache struct {
 
 	savedVersion cacheVersion
 	nextSaveTime time.Duration
+	// lastRemovalTime is a time.Duration; see Service.GetLastRemovalTime.
+	lastRemovalTime atomic.Int64
 }
 
 // cacheVersion changes whenever the state is worth saving again.
@@ -53,6 +55,9 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 	for _, entry := range c.feed.append(page) {
 		switch {
 		case entry.Node != nil:
+			if entry.Node.State == pb.Node_STATE_REMOVED && !c.addresses.isRemoved(ids.NodeID(entry.Node.Id)) {
+				c.lastRemovalTime.Store(int64(c.options.Runtime.Elapsed()))
+			}
 			c.addresses.register(entry)
 			if entry.IsRetired && c.options.OnNodeRetired != nil {
 				c.options.OnNodeRetired(ids.NodeID(entry.Node.Id))

@@ -210,6 +210,11 @@ func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.li
 // IsNodeRemoved reports whether the registry, as this node knows it, marks id as removed.
 func (s *Service) IsNodeRemoved(id ids.NodeID) bool { return s.cache.addresses.isRemoved(id) }
 
+// GetLastRemovalTime returns the Runtime.Elapsed at which this process last learned of a node's removal, or zero.
+func (s *Service) GetLastRemovalTime() time.Duration {
+	return time.Duration(s.cache.lastRemovalTime.Load())
+}
+
 // ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join that has reached this process, no disk has stored.
 func (s *Service) ListPossibleMembers() []*pb.Node {
 	return s.cache.addresses.selectNodes(func(entry *directorypb.Entry) bool {
