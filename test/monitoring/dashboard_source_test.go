@@ -24,7 +24,8 @@ type fakeSource struct {
 	isPaused     atomic.Bool
 	listingCount atomic.Int64
 	// hasEarlierShard adds a shard before all others.
-	hasEarlierShard atomic.Bool
+	hasEarlierShard   atomic.Bool
+	isSystemShardDown atomic.Bool
 }
 
 func startFakeDashboard(t *testing.T) (*fakeSource, string) {
@@ -44,7 +45,10 @@ func (*fakeSource) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResp
 	return &pb.GetNodeResponse{Node: &pb.Node{Id: 7}}, nil
 }
 
-func (*fakeSource) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+func (s *fakeSource) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+	if s.isSystemShardDown.Load() {
+		return &pb.GetClusterResponse{}, nil
+	}
 	return &pb.GetClusterResponse{SystemLeaderNodeId: 7, Nodes: []*pb.NodeStatus{
 		{Node: &pb.Node{Id: 7, State: pb.Node_STATE_ACTIVE}, Live: true, Load: &pb.NodeLoad{DiskFreeBytes: 1 << 30, UnhealthyReason: "its disk is slow"}},
 		{Node: &pb.Node{Id: 8, State: pb.Node_STATE_ACTIVE}},

@@ -139,6 +139,10 @@ func TestDashboardMarksUnknownValues(t *testing.T) {
 	source.hasEarlierShard.Store(true)
 	page.waitForText("#heat-map :nth-child(2)", "2")
 	require.Equal(t, "3", page.evaluateScript("document.activeElement.innerText"))
+
+	require.NotContains(t, page.waitForText("#ended-splits", "64 shards"), "system shard")
+	source.isSystemShardDown.Store(true)
+	page.waitForText("#ended-splits", "The system shard does not answer", "64 shards")
 }
 
 func TestListingsOfUnavailableShardsSayUnknown(t *testing.T) {

@@ -206,7 +206,9 @@ func TestBegunSplitCompletesWhileSystemShardIsDown(t *testing.T) {
 
 	require.Contains(t, cluster.mustRun("split", "status", splitID, "--wait"), "completed in")
 	require.Equal(t, []string{"", "m"}, cluster.listBoundaries())
-	require.Contains(t, cluster.mustRun("split", "list"), "completed")
+	listing := cluster.run("split", "list")
+	require.Contains(t, listing.RequireSuccess(t), "completed")
+	require.Contains(t, listing.Stderr, "only the splits that the shards' leaders know")
 	require.Zero(t, cluster.getStatus().SystemLeaderNodeId)
 	rightID := formatID(cluster.listShards()[1].Route.Shard.Id)
 	waitUntil(t, "a dry run names the system shard", func() bool {

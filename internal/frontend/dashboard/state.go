@@ -120,7 +120,7 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 	group.Go(func() (err error) { self, err = source.GetNode(ctx, &pb.GetNodeRequest{}); return err })
 	group.Go(func() (err error) { cluster, err = source.GetCluster(ctx, &pb.GetClusterRequest{}); return err })
 	group.Go(func() (err error) { shards, err = source.ListShards(ctx, &pb.ListShardsRequest{}); return err })
-	// The history is unknown while the system shard is down, and the rest is still of use.
+	// The history is partial or unknown while the system shard is down, and the rest is still of use.
 	var historyErr error
 	group.Go(func() error { splits, historyErr = source.ListSplits(ctx, &pb.ListSplitsRequest{}); return nil })
 	if err := group.Wait(); err != nil {
@@ -129,7 +129,7 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 
 	s := &state{
 		ClusterID: cluster.ClusterId, NodeID: self.Node.GetId(), AutomationFrozen: cluster.AutomationFrozen,
-		SystemLeader: cluster.SystemLeaderNodeId, SplitHistoryUnknown: historyErr != nil,
+		SystemLeader: cluster.SystemLeaderNodeId, SplitHistoryUnknown: historyErr != nil || cluster.SystemLeaderNodeId == 0,
 	}
 	for _, status := range cluster.Nodes {
 		if status.Node.State != pb.Node_STATE_REMOVED {

@@ -113,6 +113,9 @@ func newSplitListCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if cluster, err := admin.GetCluster(command.Context(), &pb.GetClusterRequest{}); err != nil || cluster.SystemLeaderNodeId == 0 {
+				fmt.Fprintln(command.ErrOrStderr(), "The system shard does not answer, so only the splits that the shards' leaders know may be listed.")
+			}
 			return options.printResult(command, listing, func(output io.Writer) {
 				printRow(output, "SPLIT", "STATE", "PARENT", "CHILDREN", "KEY", "CUT", "ORIGIN", "BEGAN", "TOOK", "ABORT REASON")
 				for _, split := range listing.Splits {
