@@ -75,6 +75,23 @@ func TestRetryOfWriteThatPrefixRestoreHasUndoneIsRejected(t *testing.T) {
 	require.Equal(t, []string{"seat/c-kept", "seat/c-later", "table/1"}, listKeys(t, store))
 }
 
+func TestRetryOfRangeDeleteThatPrefixRestoreHasPartlyUndoneIsRejected(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	store, directory := connect(t, cluster.Endpoints()...), createBackup(t, cluster)
+	deleteFromOrders := func(end string) error {
+		_, err := store.DeleteRange(t.Context(), "order/", end, client.WithIdempotencyKey(end))
+		return err
+	}
+	require.NoError(t, deleteFromOrders("seat/"))
+	require.NoError(t, deleteFromOrders("table/"))
+	require.NoError(t, replaceSeats(t, store, directory, false))
+	require.NoError(t, deleteFromOrders("seat/"))
+	var rejected *client.RejectedError
+	require.ErrorAs(t, deleteFromOrders("table/"), &rejected)
+	require.Equal(t, client.ReasonResultsMissing, rejected.Reason)
+}
+
 // advanceHookStore calls beforeAdvance before it sends records with a mark.
 type advanceHookStore struct {
 	*client.Client

@@ -37,9 +37,13 @@ func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
 // checkUndoneResult takes the write's unexpired idempotency row, and returns nil if its result may be replayed.
 func (e *Evaluator) checkUndoneResult(write *Write, stored record) *pb.Failure {
 	partition, _ := keys.DecodeIdempotencyKey(write.idempotency.key)
+	written := keys.GetPartitionRange(partition)
+	if deletion := write.request.DeleteRange; deletion != nil {
+		written = deletion.Range()
+	}
 	// This exceeds the time of the write by expiryGrace, which covers the offset between two clocks.
 	writtenBy := stored.expiry.Add(-write.getIdempotencyWindow())
-	for _, undone := range e.txns.ListUndoneWrites(keys.GetPartitionRange(partition)) {
+	for _, undone := range e.txns.ListUndoneWrites(written) {
 		if version := uint64(stored.version); version <= undone.AfterVersion || version > undone.LastVersion || int64(writtenBy) <= undone.AfterMicros {
 			continue
 		}
