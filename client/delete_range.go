@@ -12,6 +12,7 @@ import (
 
 // DeleteRange removes the records in [start, end), in a time that does not depend on their number.
 // For a prefix, end is PrefixEnd(prefix). It takes WithIdempotencyKey and AllowUnbounded.
+// Unless ctx has a deadline, each part has its own Config.Timeout, because a repeat visits all parts again.
 //
 // The shards delete their parts in key order, each atomically. After an UnknownError, a first part of the
 // range may be gone. A repeat with the same idempotency key deletes only the rest, and so no record that
@@ -26,9 +27,8 @@ func (c *Client) DeleteRange(ctx context.Context, start, end string, options ...
 	request.IdempotencyKey = []byte(cmp.Or(string(builder.txn.IdempotencyKey), rand.Text()))
 	request.IsNewKey = len(builder.txn.IdempotencyKey) == 0
 	var settledAt time.Time
-	deadline := readClock() + min(c.getTimeout(ctx), maxReadTimeout)
 	response, _ := request.ExecuteParts(func(part *pb.Request) (*pb.Response, error) {
-		response, err := c.executeWithin(ctx, part, deadline-readClock())
+		response, err := c.execute(ctx, part)
 		if unknown, ok := errors.AsType[*UnknownError](err); ok {
 			settledAt = unknown.SettledAt
 		} else {

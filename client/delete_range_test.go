@@ -36,7 +36,7 @@ func TestRangeDeleteIsReplayedOnlyAfterEarlierCall(t *testing.T) {
 	}
 }
 
-func TestPartsOfRangeDeleteShareOneTimeout(t *testing.T) {
+func TestEachPartOfRangeDeleteHasItsOwnTimeout(t *testing.T) {
 	var requestCount atomic.Int64
 	c := startMock(t, func(e exchange) *pb.Response {
 		response := newApplied()
@@ -46,6 +46,6 @@ func TestPartsOfRangeDeleteShareOneTimeout(t *testing.T) {
 		return response
 	}).connect(Config{AttemptTimeout: time.Hour})
 	_, err := c.DeleteRange(t.Context(), "a", "z")
-	require.ErrorAs(t, err, new(*UnknownError))
-	require.LessOrEqual(t, requestCount.Load(), int64(4))
+	require.NoError(t, err)
+	require.EqualValues(t, 10, requestCount.Load())
 }
