@@ -203,7 +203,7 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 		return
 	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && len(a.parts) > 1:
 		// The commit may yet apply, so even shared locks must stay until it has been decided.
-		a.sender.decideAttempt(a.descriptor, func(decided *pb.Response) {
+		a.sender.decideUnansweredCommit(a.descriptor, func(decided *pb.Response) {
 			if isApplied(decided) && decided.Version != 0 {
 				a.commitParts(participants, decided.GetCommit())
 			} else if isApplied(decided) {

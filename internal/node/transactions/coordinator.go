@@ -44,6 +44,7 @@ func (t *transaction) GetSize() int { return t.byteCount }
 
 func newCoordinator(s *sender) *Coordinator {
 	s.windows = &windowTable{sender: s, windows: map[ids.ShardID]*window{}}
+	s.isSilentHome = map[ids.ShardID]bool{}
 	return &Coordinator{sender: s, account: s.Queues.NewAccount()}
 }
 
@@ -95,7 +96,7 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 			t.respond(newRejection(admission.FullFailure))
 			return
 		}
-		startAttempt(c.sender, t)
+		startIfHomeAnswers(c.sender, t)
 	}
 	c.sender.queue.Post(func() { c.sender.windows.admitTransaction(t, false) })
 	return nil

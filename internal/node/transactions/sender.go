@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // sender is a task queue whose tasks' requests leave in one batch. Only those tasks may send.
@@ -12,10 +13,11 @@ type sender struct {
 	Options
 	counters *Counters
 	queue    *env.Queue
-	// windows is nil unless the sender is a coordinator's.
-	windows  *windowTable
-	requests []*pb.Request
-	handlers []responseHandler
+	// windows and isSilentHome are nil unless the sender is a coordinator's.
+	windows      *windowTable
+	isSilentHome map[ids.ShardID]bool
+	requests     []*pb.Request
+	handlers     []responseHandler
 }
 
 type responseHandler struct {
