@@ -79,7 +79,7 @@ func (h archiverHost) ReadLog(group ids.ShardID, visit func(archiver.Log)) {
 				visit(archiver.Log{
 					Shard: applied.Shard, Position: applied.Archive, Through: applied.GetLastEffectiveIndex(),
 					Cutover:  archive.Cutover{Children: applied.ListChildren(), ChildIndex: applied.GetChildIndex()},
-					IsLeader: isLeader, IsFinal: applied.IsFrozen(), Entries: entries,
+					IsLeader: isLeader, IsFinal: applied.IsFrozen(), Entries: entries, ClusterVersion: h.GetClusterVersion(),
 					IsHalfRestored: kv.CheckRestored(applied.Txns, applied.Shard.Range()) != nil,
 				})
 			})
@@ -90,7 +90,7 @@ func (h archiverHost) ReadLog(group ids.ShardID, visit func(archiver.Log)) {
 			visit(archiver.Log{
 				Shard: retained.Shard, Position: retained.Archive, Through: ids.Index(retained.ThroughIndex),
 				Cutover: archive.Cutover{Children: retained.Children, ChildIndex: ids.Index(retained.ChildIndex)},
-				IsFinal: true, Entries: entries,
+				IsFinal: true, Entries: entries, ClusterVersion: h.GetClusterVersion(),
 			})
 		})
 	}

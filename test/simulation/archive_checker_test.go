@@ -58,7 +58,7 @@ func (c *archivedCluster) setArchive(config *pb.ArchiveConfig) {
 
 func (c *archivedCluster) startArchive(retentionSeconds, baseIntervalSeconds uint32) {
 	c.setArchive(&pb.ArchiveConfig{Location: c.store.String(), RetentionSeconds: retentionSeconds, BaseIntervalSeconds: baseIntervalSeconds})
-	c.requireNoError(archive.Create(c.t.Context(), c.store, clusterID), "create the archive")
+	c.requireNoError(archive.Create(c.t.Context(), c.store, clusterID, ids.MaxClusterVersion), "create the archive")
 	c.waitUntilArchived()
 }
 

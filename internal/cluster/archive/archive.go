@@ -19,13 +19,15 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
 const (
-	// formatVersion covers all files.
-	formatVersion = 1
+	// The format version covers all files. Version 2 may hold the entries and rows of cluster version 4, whose
+	// unknown fields a reader of version 1 would ignore, such as a lock's TTL.
+	firstFormatVersion, maxFormatVersion = 1, 2
 	// HeaderName is the file that makes a location an archive.
 	HeaderName = "archive.json"
 )
@@ -34,6 +36,9 @@ const (
 type Archive struct {
 	Store     objectstore.Store
 	ClusterID string
+
+	// formatVersion is the header's, as Open has read it.
+	formatVersion int
 }
 
 type header struct {
@@ -41,10 +46,26 @@ type header struct {
 	ClusterID     string `json:"cluster_id"`
 }
 
+// selectFormatVersion returns the lowest that can hold the data of clusterVersion, so that all nodes of that cluster accept it.
+func selectFormatVersion(clusterVersion ids.ClusterVersion) int {
+	if clusterVersion.Allows(ids.FeatureCommitTimes) {
+		return maxFormatVersion
+	}
+	return firstFormatVersion
+}
+
 // Create makes store an archive.
-func Create(ctx context.Context, store objectstore.Store, clusterID string) error {
-	data, _ := json.Marshal(header{formatVersion, clusterID}) // cannot fail
+func Create(ctx context.Context, store objectstore.Store, clusterID string, clusterVersion ids.ClusterVersion) error {
+	data, _ := json.Marshal(header{selectFormatVersion(clusterVersion), clusterID}) // cannot fail
 	return objectstore.WriteObject(ctx, store, HeaderName, append(data, '\n'))
+}
+
+// RaiseFormatVersion must precede the upload of entries of clusterVersion. It rewrites the header if Open has read a lower version than they need.
+func (a *Archive) RaiseFormatVersion(ctx context.Context, clusterVersion ids.ClusterVersion) error {
+	if selectFormatVersion(clusterVersion) <= max(a.formatVersion, firstFormatVersion) {
+		return nil
+	}
+	return Create(ctx, a.Store, a.ClusterID, clusterVersion)
 }
 
 // Open fails with fs.ErrNotExist if store is no archive.
@@ -54,12 +75,12 @@ func Open(ctx context.Context, store objectstore.Store) (*Archive, error) {
 		return nil, err
 	}
 	var decoded header
-	if err := json.Unmarshal(data, &decoded); decoded.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("archive has format version %d, but this program reads up to version %d", decoded.FormatVersion, formatVersion)
+	if err := json.Unmarshal(data, &decoded); decoded.FormatVersion > maxFormatVersion {
+		return nil, fmt.Errorf("archive has format version %d, but this program reads up to version %d", decoded.FormatVersion, maxFormatVersion)
 	} else if err != nil {
 		return nil, newCorruptionError(HeaderName, err)
 	}
-	return &Archive{Store: objectstore.RequireMarker(store, HeaderName), ClusterID: decoded.ClusterID}, nil
+	return &Archive{Store: objectstore.RequireMarker(store, HeaderName), ClusterID: decoded.ClusterID, formatVersion: decoded.FormatVersion}, nil
 }
 
 func newCorruptionError(name string, cause any) error {

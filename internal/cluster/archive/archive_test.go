@@ -81,12 +81,12 @@ func TestBaseWithLostPieceIsNotCompleted(t *testing.T) {
 
 func TestSegmentOfOtherClusterOrNameIsCorrupt(t *testing.T) {
 	store := &objectstoretest.MemoryStore{}
-	archive := &Archive{store, "cluster"}
+	archive := &Archive{Store: store, ClusterID: "cluster"}
 	name, _, err := archive.WriteSegment(t.Context(), 2, 0, []*raftpb.Entry{{Index: new(uint64(8))}}, Cutover{})
 	require.NoError(t, err)
 	data, err := archive.readChecksummed(t.Context(), name.String())
 	require.NoError(t, err)
-	_, err = (&Archive{store, "other"}).decodeSegment(name, data)
+	_, err = (&Archive{Store: store, ClusterID: "other"}).decodeSegment(name, data)
 	require.ErrorIs(t, err, piece.ErrCorrupt)
 	_, err = archive.decodeSegment(SegmentName{Shard: 2, After: 8, Through: 9}, data)
 	require.ErrorIs(t, err, piece.ErrCorrupt)

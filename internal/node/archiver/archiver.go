@@ -51,6 +51,8 @@ type Log struct {
 	// Position is nil if the shard is not archived.
 	Position *pb.ArchivePosition
 	Through  ids.Index
+	// ClusterVersion is the node's, read after Through.
+	ClusterVersion ids.ClusterVersion
 	// Cutover is set if Through is one.
 	Cutover archive.Cutover
 	// IsFinal means that this log will not grow.

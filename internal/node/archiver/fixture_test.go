@@ -73,12 +73,13 @@ type fakeNode struct {
 	position       *pb.ArchivePosition
 	hybridTime     ids.Timestamp
 	isHalfRestored bool
+	clusterVersion ids.ClusterVersion
 }
 
 // newFakeNode must run in a synctest bubble.
 func newFakeNode(t *testing.T, store objectstore.Store) *fakeNode {
 	node, runtime := &fakeNode{log: fakeLog{raft.NewMemoryStorage()}}, env.NewSystem()
-	require.NoError(t, archive.Create(t.Context(), store, testClusterID))
+	require.NoError(t, archive.Create(t.Context(), store, testClusterID, ids.ClusterVersion3))
 	node.Archiver = New(Options{
 		Runtime: runtime, Logger: slog.New(slog.DiscardHandler), Host: node, ClusterID: testClusterID, MemoryBytes: 1 << 30,
 		OpenStore: func(string) (objectstore.Store, error) { return store, nil },
@@ -148,7 +149,7 @@ func (n *fakeNode) ReadLog(_ ids.ShardID, visit func(Log)) {
 	defer n.mutex.Unlock()
 	go visit(Log{
 		Shard: &pb.Shard{Id: testShard}, Position: n.position, Through: ids.Index(n.getLastIndex()), IsLeader: true,
-		IsHalfRestored: n.isHalfRestored, Entries: n.log,
+		IsHalfRestored: n.isHalfRestored, Entries: n.log, ClusterVersion: n.clusterVersion,
 	})
 }
 

@@ -105,6 +105,10 @@ func (s *step) uploadSegment(ctx context.Context, content *segmentContent, after
 	if err != nil {
 		return archive.SegmentName{}, err
 	}
+	// Not earlier: a clone that is upgraded finds another history first, and must not lock the original's nodes out.
+	if err := s.archive.RaiseFormatVersion(ctx, s.ClusterVersion); err != nil {
+		return archive.SegmentName{}, err
+	}
 	cutover, hasBacklog := s.Cutover, after+ids.Index(len(entries)) < s.Through
 	if hasBacklog {
 		cutover = archive.Cutover{}

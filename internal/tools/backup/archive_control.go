@@ -50,7 +50,7 @@ func StartArchive(ctx context.Context, admin *adminclient.Client, config *pb.Arc
 		_, err = admin.SetArchive(ctx, &pb.SetArchiveRequest{})
 	}
 	if err == nil && isNew {
-		err = archive.Create(ctx, target, cluster.ClusterId)
+		err = archive.Create(ctx, target, cluster.ClusterId, ids.DecodeClusterVersion(cluster.ClusterVersion))
 	}
 	if err != nil {
 		return err
