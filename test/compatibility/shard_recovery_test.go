@@ -36,3 +36,20 @@ func TestRetiredNodesOfPreviousReleaseFormNoMajority(t *testing.T) {
 	require.Regexp(t, "rejected|unknown", result.Stderr)
 	require.Equal(t, "sold\n", runOn(survivor, "get", "seat").RequireSuccess(t))
 }
+
+func TestRecoveryThroughNodeOfLatestReleaseRequiresLostNodes(t *testing.T) {
+	latest := harness.BuildRelease(t, harness.LatestRelease)
+	t.Parallel()
+	nodes, _ := harness.FoundCluster(t, latest, 3)
+	run := func(arguments ...string) harness.Result {
+		return harness.Run(t, append(arguments, "--endpoints", nodes[0].Address)...)
+	}
+	run("cluster", "status", "--wait").RequireSuccess(t)
+	for _, node := range nodes[1:] {
+		node.Stop(os.Kill)
+	}
+	run("shard", "recover", "--all", "--accept-data-loss").RequireFailure(t, 5, "--lost-nodes 2,3")
+	report := run("shard", "recover", "--all", "--accept-data-loss", "--lost-nodes", "2,3").RequireSuccess(t)
+	require.Contains(t, report, "Newly retired nodes: 2,3.")
+	require.Contains(t, report, "Archive: not reported. Automation: on. Replicas: not reported.")
+}

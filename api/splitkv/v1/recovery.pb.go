@@ -144,6 +144,7 @@ type RecoverShardsResponse struct {
 	// While this is set, a recovered shard gets no further replica.
 	AutomationFrozen bool `protobuf:"varint,5,opt,name=automation_frozen,json=automationFrozen,proto3" json:"automation_frozen,omitempty"`
 	// Like automation_frozen, these are the newest that a live node has. A recovery of the system shard loses later changes.
+	// replication is unset only from a node of v0.5.0, which reports neither.
 	Archive       *ArchiveConfig     `protobuf:"bytes,232,opt,name=archive,proto3" json:"archive,omitempty"`
 	Replication   *ReplicationPolicy `protobuf:"bytes,233,opt,name=replication,proto3" json:"replication,omitempty"`
 	unknownFields protoimpl.UnknownFields

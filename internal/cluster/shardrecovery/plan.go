@@ -1,6 +1,7 @@
 package shardrecovery
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -28,7 +29,8 @@ type plan struct {
 func newPlan(view *clusterView, selection []*pb.Shard) *plan {
 	settings := view.settings.GetSettings()
 	p := &plan{view: view, RecoverShardsResponse: &pb.RecoverShardsResponse{
-		AutomationFrozen: settings.GetAutomationFrozen(), Archive: settings.GetArchive(), Replication: settings.GetReplication(),
+		AutomationFrozen: settings.GetAutomationFrozen(), Archive: settings.GetArchive(),
+		Replication: cmp.Or(settings.GetReplication(), &pb.ReplicationPolicy{}),
 	}}
 	for _, owner := range view.listOwners() {
 		switch {
@@ -100,8 +102,14 @@ func (p *plan) checkLostNodes(request *pb.RecoverShardsRequest) error {
 			return newRefusal("--lost-nodes lists node %d, which no node that answers knows; add the other nodes to --endpoints", id)
 		}
 	}
+	return CheckSilentNodes(request, p.LostNodeIds)
+}
+
+// CheckSilentNodes refuses request unless it declares each of silentIDs as lost, and none of them answers the caller.
+// A dry run may declare none. The command checks this too, because a coordinator of v0.5.0 does not.
+func CheckSilentNodes(request *pb.RecoverShardsRequest, silentIDs []uint64) error {
 	var undeclaredIDs []uint64
-	for _, id := range p.LostNodeIds {
+	for _, id := range silentIDs {
 		if address, isLive := request.LiveNodeAddresses[id]; isLive {
 			return newRefusal("node %d answers this command, but the recovery cannot reach it at %s; power it off, or repair the network", id, address)
 		}
@@ -113,7 +121,7 @@ func (p *plan) checkLostNodes(request *pb.RecoverShardsRequest) error {
 		return nil
 	}
 	return newRefusal("nodes %v do not answer, and are not in --lost-nodes; start them, or if they are permanently lost and powered off, pass --lost-nodes %s",
-		undeclaredIDs, strings.ReplaceAll(strings.Trim(fmt.Sprint(p.LostNodeIds), "[]"), " ", ","))
+		undeclaredIDs, strings.ReplaceAll(strings.Trim(fmt.Sprint(silentIDs), "[]"), " ", ","))
 }
 
 // checkSilence refuses a lost node that only the coordinator cannot reach.

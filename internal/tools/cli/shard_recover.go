@@ -15,6 +15,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/shardrecovery"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
@@ -91,6 +92,9 @@ func recoverShards(ctx context.Context, admin *adminclient.Client, request *pb.R
 	dryRun := request.CloneVT()
 	dryRun.DryRun, dryRun.CallerTimeMicros = true, time.Now().UnixMicro()
 	planned, err := admin.RecoverShards(ctx, dryRun)
+	if err == nil {
+		err = shardrecovery.CheckSilentNodes(request, planned.LostNodeIds)
+	}
 	if err != nil || request.DryRun {
 		return planned, err
 	}
@@ -171,17 +175,19 @@ func printUncommittedWrites(output io.Writer, shards []*pb.ShardRecovery) {
 }
 
 func printRecoveredSettings(output io.Writer, report *pb.RecoverShardsResponse) {
-	automation, replicas := "on", fmt.Sprint(pb.DefaultReplicaCount)
+	archive, automation, replicas := cmp.Or(report.Archive.GetLocation(), "none"), "on", fmt.Sprint(pb.DefaultReplicaCount)
 	if report.AutomationFrozen {
 		automation = "frozen"
 	}
-	if report.Replication.GetAllHaveFive() {
+	if report.Replication == nil { // The coordinator is of v0.5.0.
+		archive, replicas = "not reported", "not reported"
+	} else if report.Replication.GetAllHaveFive() {
 		replicas = fmt.Sprint(pb.MaxReplicaCount)
 	} else if prefixes := report.Replication.GetPrefixes(); len(prefixes) > 0 {
 		replicas += fmt.Sprintf(", and %d for %q", pb.MaxReplicaCount, prefixes)
 	}
 	fmt.Fprintf(output, "\nThe settings become the last that a live node has seen; repeat any later change. Archive: %s. Automation: %s. Replicas: %s.\n",
-		cmp.Or(report.Archive.GetLocation(), "none"), automation, replicas)
+		archive, automation, replicas)
 }
 
 func formatKeyRanges(ranges []*pb.KeyRange) string {
