@@ -6,6 +6,6 @@
 
 **Fix.** It uses the request's range.
 
-**Limit.** If a split has since separated the row from the restored keys, the row's shard knows of no restore, and the retry still replays. This is by reading.
+**Limit.** If a split has since separated the row from the restored keys, the row's shard knows of no restore, and the retry still replays. `TestKnownBugRetryOfPartlyUndoneRangeDeleteReplaysAfterSplit` shows it.
 
 **Test.** `TestRetryOfRangeDeleteThatPrefixRestoreHasPartlyUndoneIsRejected`.

@@ -13,6 +13,6 @@
 
 Removed nodes get no ping while the system shard serves, because a cluster should not dial decommissioned addresses for ever.
 
-**What remains.** A node that no endpoint names, and that no other node reaches, has the same disk and messages as the only survivor of its cluster. A removed node beside a healthy system shard is not contacted either, which is a choice: each ping keeps a lane dialing for 5 s, from a budget that the nodes which are really down share. [LOSS-95](bug-loss-95-silent-member-recovers.md) added the members that are not yet dead. The manual says to keep removed nodes off, and to list the running nodes in `--endpoints`. `TestKnownBugStaleNodeThatNoLiveNodeReachesRecoversHealthyShards` shows it.
+**What remains.** A node that no endpoint names, and that no other node reaches, has the same disk and messages as the only survivor of its cluster. A removed node beside a healthy system shard is not contacted either, which is a choice: each ping keeps a lane dialing for 5 s, from a budget that the nodes which are really down share. [LOSS-95](bug-loss-95-silent-member-recovers.md) added the members that are not yet dead. The manual says to keep removed nodes off, and to list the running nodes in `--endpoints`. `TestKnownBugStaleNodeThatNoLiveNodeReachesRecoversHealthyShards` and `TestKnownBugRemovedNodeBesideHealthySystemShardRecoversHealthyShards` show the two cases.
 
 **Tests.** `scenario_stale_coordinator_test.go` has one scenario for each part.

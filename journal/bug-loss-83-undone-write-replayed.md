@@ -6,6 +6,6 @@
 
 **Fix.** The shard stores which writes of the range were undone: those after the backup's version, or the archive's time, up to the clear. Their replays are rejected with `REASON_RESULTS_MISSING` until the key expires. Conflicts, and earlier and later writes, replay as before. It needs cluster version 4.
 
-**Limits.** With an archive, a write's time comes from its row's expiry, so the last 0.3 s before `--as-of` are rejected too. Two restores of one range within 20 minutes reject the union. A transaction whose home is outside the prefixes, which needs `--force`, still replays. So does any in a cluster that is restored from a backup of those 10 minutes.
+**Limits.** With an archive, a write's time comes from its row's expiry, so the last 0.3 s before `--as-of` are rejected too. Two restores of one range within 20 minutes reject the union. A transaction whose home is outside the prefixes, which needs `--force`, still replays (`TestKnownBugRetryOfTransactionThatForcedRestoreHasTornReplays`). So does any in a cluster that is restored from a backup of those 10 minutes.
 
 **Test.** `TestRetryOfWriteThatPrefixRestoreHasUndoneIsRejected`.

@@ -2,6 +2,7 @@ package data_test
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestSecondPrefixRestoreTearsNoTransactionThatTheFirstHasUndone(t *testing.T) {
@@ -90,6 +92,44 @@ func TestRetryOfRangeDeleteThatPrefixRestoreHasPartlyUndoneIsRejected(t *testing
 	var rejected *client.RejectedError
 	require.ErrorAs(t, deleteFromOrders("table/"), &rejected)
 	require.Equal(t, client.ReasonResultsMissing, rejected.Reason)
+}
+
+// The idempotency row is in the shard of the range's first key, which knows of no restore.
+func TestKnownBugRetryOfPartlyUndoneRangeDeleteReplaysAfterSplit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	store := connect(t, cluster.Endpoints()...)
+	loadKeys(t, store, "held", "seat/1")
+	directory := createBackup(t, cluster)
+	deleteRange := func() error {
+		_, err := store.DeleteRange(t.Context(), "order/", "table/", client.WithIdempotencyKey("cleanup"))
+		return err
+	}
+	require.NoError(t, deleteRange())
+	harness.RunOn(t, cluster, "shard", "split", "2", "--at", "p").RequireSuccess(t)
+	require.NoError(t, replaceSeats(t, store, directory, false))
+	require.Equal(t, []string{"seat/1"}, listKeys(t, store))
+	err := deleteRange()
+	remainingKeys := listKeys(t, store)
+	knownbugs.ExpectFailure(t, "LOSS-100", err == nil && len(remainingKeys) > 0, fmt.Sprintf("the retry returned error %v, and keys %q exist", err, remainingKeys))
+}
+
+// The idempotency row is in the transaction's home, which the restore does not cover.
+func TestKnownBugRetryOfTransactionThatForcedRestoreHasTornReplays(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, "p")
+	store, directory := connect(t, cluster.Endpoints()...), createBackup(t, cluster)
+	checkOut := func() error {
+		operations := []client.Op{client.OpPut("order/1", []byte("paid")), client.OpPut("seat/1", []byte("sold"))}
+		_, err := store.Txn(t.Context(), operations, client.WithIdempotencyKey("cart"))
+		return err
+	}
+	require.NoError(t, checkOut())
+	harness.RunOn(t, cluster, "restore", directory, "--replace", "--prefix", "seat/", "--force").RequireSuccess(t)
+	require.Equal(t, []string{"order/1"}, listKeys(t, store))
+	err := checkOut()
+	remainingKeys := listKeys(t, store)
+	knownbugs.ExpectFailure(t, "LOSS-83", err == nil && len(remainingKeys) == 1, fmt.Sprintf("the retry returned error %v, and only keys %q exist", err, remainingKeys))
 }
 
 // advanceHookStore calls beforeAdvance before it sends records with a mark.

@@ -91,14 +91,18 @@ func TestReturningNodeIsContactedBeforeItCountsAsDead(t *testing.T) {
 	}, withNodeOptions(func(o *node.Options) { o.DirectoryConfig.DeadNodeTimeout = time.Hour }))
 }
 
+func (s *scenario) markOtherAsRemoved(through *Machine) {
+	through.Call(func(n *node.Node) {
+		request := &pb.SetNodeStateRequest{NodeId: uint64(s.other.ID), State: pb.Node_STATE_REMOVED}
+		n.Directory().SetNodeState(request, func(_ *pb.SetNodeStateResponse, err error) { s.NoError(err) })
+	})
+	s.RunFor(2 * time.Second)
+}
+
 func TestRecoveryThroughRemovedNodeIsRefused(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		added := s.loseAllThatOtherKnows()
-		added[0].Call(func(n *node.Node) {
-			request := &pb.SetNodeStateRequest{NodeId: uint64(s.other.ID), State: pb.Node_STATE_REMOVED}
-			n.Directory().SetNodeState(request, func(_ *pb.SetNodeStateResponse, err error) { s.NoError(err) })
-		})
-		s.RunFor(2 * time.Second)
+		s.markOtherAsRemoved(added[0])
 		s.loseMachines(added[1:]...)
 		s.RunFor(5 * time.Second)
 		s.other.Start()
@@ -112,6 +116,17 @@ func TestKnownBugStaleNodeThatNoLiveNodeReachesRecoversHealthyShards(t *testing.
 	s := newScenario(t, 1, nil)
 	s.loseAllThatOtherKnows()
 	s.Network.Isolate(s.other)
+	s.other.Start()
+	report, err := RecoveryNetwork{Coordinator: s.other}.RecoverShards(newRecoveryOfAll())
+	knownbugs.ExpectFailure(t, "LOSS-59", len(report.GetShards()) > 0, fmt.Sprintf("%d healthy shards were rebuilt, with error %v", len(report.GetShards()), err))
+}
+
+// The network is intact, but no node pings a removed one while the system shard serves.
+func TestKnownBugRemovedNodeBesideHealthySystemShardRecoversHealthyShards(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	s.markOtherAsRemoved(s.loseAllThatOtherKnows()[0])
+	s.RunFor(20 * time.Second) // No node tracks other any more.
 	s.other.Start()
 	report, err := RecoveryNetwork{Coordinator: s.other}.RecoverShards(newRecoveryOfAll())
 	knownbugs.ExpectFailure(t, "LOSS-59", len(report.GetShards()) > 0, fmt.Sprintf("%d healthy shards were rebuilt, with error %v", len(report.GetShards()), err))
