@@ -1,11 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestWaitingTransactionsHoldNeitherFlowNorWatermarkOfOthers(t *testing.T) {
@@ -39,4 +41,28 @@ func TestWaitingTransactionsHoldNeitherFlowNorWatermarkOfOthers(t *testing.T) {
 		id := waitForValue(t, writeIDs)
 		require.Equal(t, id.Sequence, id.Watermark, otherKey)
 	}
+}
+
+// The node holds a write to a locked key, which waits for the lock's home in another shard.
+func TestKnownBugWriteToLockedKeyHoldsWatermark(t *testing.T) {
+	writeIDs := make(chan *pb.WriteID, 1)
+	c := startMock(t, func(e exchange) *pb.Response {
+		select {
+		case writeIDs <- e.WriteID().CloneVT():
+		default:
+		}
+		if string(e.FirstKey()) == "locked" {
+			return nil
+		}
+		return newApplied()
+	}).connect(Config{AttemptTimeout: testTimeout})
+	_, err := c.Put(t.Context(), "route", nil)
+	require.NoError(t, err)
+	waitForValue(t, writeIDs)
+	c.Submit(newPut("locked"), testTimeout, func(*pb.Response) {})
+	waitForValue(t, writeIDs)
+	_, err = c.Put(t.Context(), "unlocked", nil)
+	require.NoError(t, err)
+	id := waitForValue(t, writeIDs)
+	knownbugs.ExpectFailure(t, "LOAD-55", id.Watermark < id.Sequence, fmt.Sprintf("sequence %d has watermark %d", id.Sequence, id.Watermark))
 }
