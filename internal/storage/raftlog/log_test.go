@@ -153,6 +153,19 @@ func TestDamagedEntryIsNeverServed(t *testing.T) {
 	require.EqualValues(t, 1, h.openLog().log.Group(1).LastEntry().Index)
 }
 
+func TestFailedReadWithoutDamageFailsTheLog(t *testing.T) {
+	h := newHarness(t, 0)
+	h.options.CacheBytes = 1
+	h.openLog().appendEntries(1, 1, 1000)
+	h.failOperations(errorfs.OpFileReadAt, syscall.EBADF)
+	_, err := h.log.Group(1).Entries(1, 2, math.MaxUint64)
+	require.ErrorIs(t, err, syscall.EBADF)
+	require.False(t, h.log.HasDamagedSegment())
+	require.Equal(t, []error{err}, h.failures)
+	h.log.Append(func() { t.Error("done ran after a failed read") })
+	require.ErrorIs(t, h.closeLog(), syscall.EBADF)
+}
+
 func TestAppendPanicsOnGap(t *testing.T) {
 	h := newHarness(t, 0).openLog()
 	require.Panics(t, func() { h.log.Append(nil, Write{Shard: 1, Entries: []*raftpb.Entry{h.newRandomEntry(2, 1, 0)}}) })
