@@ -20,6 +20,6 @@ Each open bug needs a test that shows it. A model wrote these, and ran them on t
 - Under `-race`, LOAD-41's client is too slow to earn a window's worth of requests in flight, and the test reports an unexpected pass.
 - The first form of the surge on a busy cluster needs 14 cores, and has not run since it was restored.
 
-**Leaks, node by node.** A node's descriptors follow its replicas, which move: 113 with 9 stores became 140 with 11, with no leak. `TestSalesLeaveNothingBehind` therefore allows eight for each store that a node gains, and counts no table that exists, because those open on demand. In two runs, no node was then more than 3 above its expected count, against a limit of about 11.
+**Leaks, node by node.** A node's descriptors follow its replicas, which move: 113 with 9 stores became 140 with 11, with no leak. `TestSalesLeaveNothingBehind` therefore allows eight for each store that a node gains, and counts no table that exists, because those open on demand. In two runs, no node was then more than 3 above its expected count, against a limit of about 11. In a reviewer's runs (a model's), a restarted node began with 99 descriptors, about 13 fewer than usual, and two of six runs passed by less than one descriptor. So only the first node, which never restarts, counts its sockets; the sum still has those of all.
 
 **An acknowledged split in each replay.** A fault can lose the reply to the only split of a run of 20 s. The run now continues, with its faults, until one is acknowledged, and fails if that takes two more minutes.

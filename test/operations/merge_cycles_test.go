@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -139,7 +140,11 @@ func (c testCluster) measureResources() resourceUsage {
 			usage[formatNodeResource(index, name)] = amount
 		}
 		usage["descriptors"] += c.readNumber(index, "/metrics", "process_open_fds ")
-		addAmount("non_table_descriptors", c.countNonTableDescriptors(index))
+		fileCount, socketCount := c.countNonTableDescriptors(index)
+		if index == 0 { // A node that has just restarted has not yet opened all of its connections.
+			fileCount += socketCount
+		}
+		addAmount("non_table_descriptors", fileCount)
 		usage["resident_bytes"] += c.readNumber(index, "/metrics", "process_resident_memory_bytes ")
 		var heapBytes int64
 		for range 2 { // The second collection empties the pools.
@@ -162,7 +167,7 @@ func (c testCluster) measureResources() resourceUsage {
 }
 
 // countNonTableDescriptors omits those of existing tables, which a store opens on demand, and which maxTableCount bounds.
-func (c testCluster) countNonTableDescriptors(index int) (count int64) {
+func (c testCluster) countNonTableDescriptors(index int) (fileCount, socketCount int64) {
 	directory := fmt.Sprintf("/proc/%d/fd", c.GetProcessID(index))
 	entries, err := os.ReadDir(directory)
 	require.NoError(c.t, err)
@@ -171,11 +176,13 @@ func (c testCluster) countNonTableDescriptors(index int) (count int64) {
 		// Descriptors close meanwhile. The link of a deleted table ends in " (deleted)".
 		if path, err := os.Readlink(filepath.Join(directory, entry.Name())); err == nil && filepath.Ext(path) == ".sst" && !openTables[path] {
 			openTables[path] = true
+		} else if err == nil && strings.HasPrefix(path, "socket:") {
+			socketCount++
 		} else if err == nil {
-			count++
+			fileCount++
 		}
 	}
-	return count
+	return fileCount, socketCount
 }
 
 // measureAllocatedBytes counts the hard links of a file once.
