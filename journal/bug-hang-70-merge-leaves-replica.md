@@ -13,3 +13,5 @@
 **Not chosen.** Waiting for every live node: one broken link or full disk would prevent all merges. A longer timeout: a running merge keeps both parents from splitting in a surge.
 
 **LOAD-51.** Its pauses of 3.1 and 6.9 s were at a split, which this fix does not change. They did not recur in one more run of that script, whose longest gap was 0.37 s, and remain untraced. Its 4.6 s in a merge [may have had two full disks](merge.md#full-disks-and-changes-of-the-replica-count), and was not run again.
+
+A reviewing model then simulated a split beside a follower whose flushes take 0.2 to 0.9 s, with 12 runs of each case. The longest gap between applied writes was 0.7 s, and 2.1 s if the leader was also killed 0.5 s after the cutover, which is a second fault. Neither shows LOAD-51.
