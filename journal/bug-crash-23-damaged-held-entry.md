@@ -11,3 +11,5 @@ Raft panics at an error of its storage. A request for a follower therefore gets 
 **Tests.** `TestReadOfDamagedHeldEntryOnlyDropsTheHold` and `TestDamagedUnappliedEntryStopsOnlyItsReplica`. 359fb202 is reverted. `TestDamagedEntryIsNeverServed` and `TestOpenSkipsIndexedSegmentUntilAReadFindsItsDamage` expected the failure, and now expect the repair.
 
 **Cost.** Older retained entries of all shards go too. A start still refuses damage in a segment without an index file, because that may have held a vote.
+
+A model reviewer found one read that bypassed `readEntries`: that of an entry which is evicted just after the test for it. It now takes the same path. No test reaches that race.

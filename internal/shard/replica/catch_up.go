@@ -56,7 +56,7 @@ func (s raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		return nil, nil
 	}
 	if !s.IsEvicted(ids.Index(low)) {
-		return s.Group.Entries(low, high, maxBytes)
+		return s.readEntries(low, high, maxBytes) // The entry may be evicted meanwhile.
 	}
 	entries := r.leader.catchUp.take(ids.Index(low))
 	return entries[:min(uint64(len(entries)), high-low)], nil
