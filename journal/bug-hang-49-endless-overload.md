@@ -9,3 +9,5 @@
 **What remains.** During a real overload, distance still counts as queueing, which is LOAD-40.
 
 **Test.** `TestOnlyQueueExtendsOverload`.
+
+**Script.** On this machine it ends with a failed set-up on both releases, because up to 19 writes of the second before the surge meet it. Its figures still show the bug and the fix: 12 s after the surge, v0.5.0 applied 0 writes a second and rejected 990, and this release applied 984 and rejected none.
