@@ -26,14 +26,15 @@ func (d *dispatcher) sendAttempt(call *call, now time.Duration) {
 		}
 		return
 	}
-	if !d.claimRoom(call, now) {
+	connection := d.connections[node.Index]
+	if !d.claimRoom(call, connection, now) {
 		return
 	}
 	d.waiting.removeCall(call)
 	d.selector.BeginAttempt(&call.Call, node, now)
 
 	d.stats.AttemptCount++
-	connection := d.connections[node.Index]
+	connection.window.BeginAttempt(call.RequestBytes)
 	call.connection, call.attemptID = connection, connection.attempts.addAttempt(call)
 	if call.Request.Id = call.attemptID; call.Request.IsRelayed() {
 		d.stats.RelayedAttemptCount++

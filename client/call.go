@@ -83,6 +83,7 @@ func (c *call) releaseReference() {
 func (c *call) detachAttempt() {
 	if c.connection != nil {
 		c.connection.attempts.removeAttempt(c.attemptID)
+		c.connection.window.EndAttempt(c.RequestBytes)
 		c.connection = nil
 	}
 }
@@ -122,17 +123,32 @@ func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done 
 }
 
 func (d *dispatcher) checkAdmission(call *call) *pb.Response {
-	switch pendingCount := d.schedule.callCount; {
+	switch {
 	case d.closed:
 		return newRejection(ReasonUnavailable, closedMessage)
 	case call.RequestBytes > maxEncodedRequestBytes:
 		return newRejection(ReasonInvalid,
 			fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.RequestBytes, maxEncodedRequestBytes))
-	case pendingCount >= d.config.MaxPendingRequests ||
-		pendingCount > 0 && d.pendingBytes+call.RequestBytes > d.config.MaxPendingBytes:
-		return newRejection(ReasonOverloaded, "the client has reached MaxPendingRequests or MaxPendingBytes")
+	case !d.makePendingRoom(call):
+		return newRejection(ReasonOverloaded, pendingLimitMessage)
 	}
 	return nil
+}
+
+const pendingLimitMessage = "the client has reached MaxPendingRequests or MaxPendingBytes"
+
+// makePendingRoom reports whether call fits the client's limits. It rejects the newest calls
+// of the largest backlog, unless that is call's own, so one shard cannot exclude the others.
+func (d *dispatcher) makePendingRoom(call *call) bool {
+	for d.schedule.callCount >= d.config.MaxPendingRequests ||
+		d.schedule.callCount > 0 && d.pendingBytes+call.RequestBytes > d.config.MaxPendingBytes {
+		evicted := d.waiting.findEvictableCall(call.RequestBytes)
+		if evicted == nil || evicted.getFlow() == call.getFlow() {
+			return false
+		}
+		d.finishCall(evicted, newRejection(ReasonOverloaded, pendingLimitMessage))
+	}
+	return true
 }
 
 func newRejection(reason Reason, message string) *pb.Response {

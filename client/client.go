@@ -47,8 +47,8 @@ type Config struct {
 	// AttemptTimeout bounds how long requests stay on a node that answers nothing
 	// while another node does. Most leave after three eighths of it. The default is 1 s.
 	AttemptTimeout time.Duration
-	// MaxPendingRequests and MaxPendingBytes bound the unfinished requests. A
-	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.
+	// MaxPendingRequests and MaxPendingBytes bound the unfinished requests. Past either, the client rejects at once the
+	// new request, or else the newest unsent ones of a larger backlog. The defaults are 131,072 and 256 MiB.
 	MaxPendingRequests int
 	MaxPendingBytes    int
 	// ShareEventLoops receives on a few goroutines that all Clients of the process

@@ -14,6 +14,7 @@ type connection struct {
 	node     *nodeselect.Node
 	failure  error
 	attempts attemptTable
+	window   retry.ConnectionWindow
 	// abandonedCalls maps the ID of each abandoned attempt of an unfinished transaction or read to its call.
 	abandonedCalls map[uint64]*call
 	// responseCount includes the responses to attempts that have ended.

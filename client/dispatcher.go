@@ -1,7 +1,6 @@
 package client
 
 import (
-	"container/list"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -61,7 +60,7 @@ func newDispatcher(config Config, dialer *dialer) *dispatcher {
 	})
 	d.timer.timer = time.AfterFunc(nodeselect.Never, d.handleTimer)
 	d.timer.wakeTime.Store(int64(nodeselect.Never))
-	d.waiting = waitQueues{schedule: &d.schedule, queues: map[waitKey]*list.List{}}
+	d.waiting = waitQueues{schedule: &d.schedule, queues: map[waitKey]*waitQueue{}}
 	return d
 }
 

@@ -34,7 +34,7 @@ func (d *dispatcher) recordAnswer(call *call, response *pb.Response, now time.Du
 }
 
 // claimRoom counts call's next attempt as in flight. If it returns false, it has queued or ended call instead.
-func (d *dispatcher) claimRoom(call *call, now time.Duration) bool {
+func (d *dispatcher) claimRoom(call *call, connection *connection, now time.Duration) bool {
 	if call.isInternal() || d.config.NaiveRetries {
 		return true
 	}
@@ -46,7 +46,7 @@ func (d *dispatcher) claimRoom(call *call, now time.Duration) bool {
 		d.refuseAttempt(call, failure, now)
 		return false
 	}
-	if !limit.HasRoom(now) {
+	if !limit.HasRoom(now) || !connection.window.HasRoom(limit, call.RequestBytes) {
 		d.waitForRoom(call, limit, now)
 		return false
 	}

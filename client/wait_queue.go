@@ -21,7 +21,14 @@ const maxPolledQueueCount = 64
 // it did, a backlog could take the CPU that its own dials need.
 type waitQueues struct {
 	schedule *schedule
-	queues   map[waitKey]*list.List
+	queues   map[waitKey]*waitQueue
+	// largest is compared with each queue that grows. It may be nil or empty.
+	largest *waitQueue
+}
+
+type waitQueue struct {
+	list.List
+	chargedBytes int
 }
 
 // waitKey is equal for calls that wait for one node, or for which the selector chooses alike.
@@ -49,12 +56,17 @@ func (w *waitQueues) addCall(call *call, node *nodeselect.Node, now time.Duratio
 func (w *waitQueues) addCallWithKey(call *call, key waitKey, now time.Duration) {
 	if call.waitElement == nil || key != call.waitKey {
 		w.removeCall(call)
-		if w.queues[key] == nil {
-			w.queues[key] = list.New()
+		queue := w.queues[key]
+		if queue == nil {
+			queue = &waitQueue{}
+			w.queues[key] = queue
 		}
-		call.waitKey, call.waitElement = key, w.queues[key].PushBack(call)
+		call.waitKey, call.waitElement = key, queue.PushBack(call)
+		if queue.chargedBytes += retry.GetChargeBytes(call.RequestBytes); w.largest == nil || queue.chargedBytes > w.largest.chargedBytes {
+			w.largest = queue
+		}
 		if isRetry := call.attemptID != 0; isRetry && key.limit != nil {
-			w.queues[key].MoveToFront(call.waitElement) // it has had its turn, and may be in doubt
+			queue.MoveToFront(call.waitElement) // it has had its turn, and may be in doubt
 		}
 	}
 	if call.waitElement.Prev() == nil {
@@ -72,12 +84,24 @@ func (w *waitQueues) removeCall(waiting *call) {
 	}
 	queue, wasFirst := w.queues[waiting.waitKey], waiting.waitElement.Prev() == nil
 	queue.Remove(waiting.waitElement)
+	queue.chargedBytes -= retry.GetChargeBytes(waiting.RequestBytes)
 	waiting.waitElement = nil
 	if queue.Len() == 0 {
 		delete(w.queues, waiting.waitKey)
 	} else if wasFirst {
 		w.schedule.wakeCallAt(queue.Front().Value.(*call), waiting.wakeAt)
 	}
+}
+
+// findEvictableCall returns the last call of the largest queue, if it was never sent and that queue exceeds a request of byteCount bytes.
+func (w *waitQueues) findEvictableCall(byteCount int) *call {
+	if w.largest == nil || w.largest.chargedBytes <= retry.GetChargeBytes(byteCount) {
+		return nil
+	}
+	if last := w.largest.Back().Value.(*call); last.attemptID == 0 && !last.isInternal() {
+		return last
+	}
+	return nil
 }
 
 // pollQueue makes the first call with key due.

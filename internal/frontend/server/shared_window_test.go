@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -14,17 +13,15 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-const backloggedKey = "backlogged"
+const backloggedPrefix = "backlogged"
 
-// backloggedNode leads every shard. Once hasBacklog is set, it holds the writes of backloggedKey, as if they awaited credit.
+// backloggedNode leads every shard. It holds the writes under backloggedPrefix, as if they awaited credit.
 type backloggedNode struct {
 	*fakeNode
-	address    atomic.Value
-	hasBacklog atomic.Bool
-	heldBytes  atomic.Int64
+	address   atomic.Value
+	heldBytes atomic.Int64
 }
 
 func (n *backloggedNode) ExecuteBatch(requests kv.RequestBatch, responder Responder) {
@@ -41,7 +38,7 @@ func (n *backloggedNode) Execute(requests []*pb.Request, responder Responder) {
 				route.Shard.Replicas, route.LeaderNodeId, route.Addresses = []*pb.Replica{{NodeId: nodeID}}, nodeID, []string{n.address.Load().(string)}
 				response.Routes = append(response.Routes, route)
 			}
-		} else if n.hasBacklog.Load() && bytes.Equal(request.FirstKey(), []byte(backloggedKey)) {
+		} else if bytes.HasPrefix(request.FirstKey(), []byte(backloggedPrefix)) {
 			n.heldBytes.Add(int64(request.SizeVT()))
 			continue
 		}
@@ -49,52 +46,33 @@ func (n *backloggedNode) Execute(requests []*pb.Request, responder Responder) {
 	}
 }
 
-// A Go client keeps a second's worth of answers in flight for each flow, which can exceed its connection's window.
-func TestKnownBugBacklogDelaysSameClientsOtherRequests(t *testing.T) {
-	for name, test := range map[string]struct {
-		valueBytes int
-		quietKey   string
-	}{
-		"another shard":     {12 << 10, "quiet"},
-		"the smaller class": {24 << 10, "hold"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const timeout = time.Second
-			node := &backloggedNode{fakeNode: newFakeNode("q")}
-			address := startServer(t, node, nil).address
-			node.address.Store(address)
-			busy, err := client.New(t.Context(), client.Config{Endpoints: []string{address}, Timeout: time.Minute})
-			require.NoError(t, err)
-			defer busy.Close()
-			_, err = busy.Put(t.Context(), test.quietKey, nil)
-			require.NoError(t, err)
-
-			value, writeCount := make([]byte, test.valueBytes), 2*maxWindowBytes/test.valueBytes
-			results := make(chan *pb.Response, writeCount)
-			submitWrites := func() {
-				for range writeCount {
-					request := newPut(0, value)
-					request.Txn.Mutations[0].Key = []byte(backloggedKey)
-					busy.Submit(request, time.Minute, func(response *pb.Response) { results <- response })
-				}
-			}
-			for range 2 {
-				submitWrites()
-				for range writeCount {
-					<-results
-				}
-			}
-			node.hasBacklog.Store(true)
-			submitWrites()
-			for deadline := time.Now().Add(timeout); node.heldBytes.Load() < maxWindowBytes && time.Now().Before(deadline); {
-				time.Sleep(time.Millisecond)
-			}
-
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			_, err = busy.Put(ctx, test.quietKey, nil)
-			knownbugs.ExpectFailure(t, "LOAD-41", err != nil, fmt.Sprintf("beside a backlog of %d MiB in the node, a small put's error after at most %v was: %v",
-				node.heldBytes.Load()>>20, timeout, err))
-		})
+// Each shard's backlog is within the least limit of a flow, and their sum exceeds the connection's window.
+func TestBacklogsOfManyShardsDelayNoOtherRequest(t *testing.T) {
+	const shardCount, writesPerShard, valueBytes = 80, 40, 12 << 10
+	var splitKeys []string
+	for index := range shardCount {
+		splitKeys = append(splitKeys, fmt.Sprintf("%s%02d", backloggedPrefix, index))
 	}
+	node := &backloggedNode{fakeNode: newFakeNode(append(splitKeys, "quiet")...)}
+	address := startServer(t, node, nil).address
+	node.address.Store(address)
+	busy, err := client.New(t.Context(), client.Config{Endpoints: []string{address}, Timeout: 20 * time.Second, AttemptTimeout: time.Minute})
+	require.NoError(t, err)
+	defer busy.Close()
+	for len(busy.ListCachedRoutes()) < shardCount {
+		_, err = busy.Put(t.Context(), "quiet", nil)
+		require.NoError(t, err)
+	}
+
+	value := make([]byte, valueBytes)
+	for index := range shardCount * writesPerShard {
+		request := newPut(0, value)
+		request.Txn.Mutations[0].Key = []byte(splitKeys[index%shardCount])
+		busy.Submit(request, time.Minute, func(*pb.Response) {})
+	}
+	for range 10 {
+		_, err = busy.Put(t.Context(), "quiet", nil)
+		require.NoError(t, err)
+	}
+	require.Greater(t, node.heldBytes.Load(), int64(maxWindowBytes/2))
 }

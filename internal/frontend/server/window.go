@@ -13,15 +13,16 @@ import (
 	"github.com/finchline/splitkv/internal/base/histogram"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // The limits of one stream.
 const (
 	// maxWindowRequests counts requests that are executing or whose responses are queued.
-	maxWindowRequests = 16 << 10
+	maxWindowRequests = rpc.MaxWindowRequests
 	// maxWindowBytes counts executing requests and queued responses.
-	maxWindowBytes = 32 << 20
+	maxWindowBytes = rpc.MaxWindowBytes
 	// maxSmallResponseBytes is the size of a response that is kept even without room.
 	maxSmallResponseBytes = 1 << 10
 	// recordOverheadBytes is the memory of a record beside its encoding.

@@ -30,7 +30,7 @@ type Call struct {
 	// Node and SentAt describe the latest attempt.
 	Node   *Node
 	SentAt time.Duration
-	// route, which may be nil, and isDirect are as of the latest Choose.
+	// route, which may be nil, and isDirect are as of the latest Choose or PrepareCall.
 	route    *pb.Route
 	isDirect bool
 	// isSpread says that Choose preferred a follower to a usable leader.
@@ -44,7 +44,7 @@ type Call struct {
 	failedNode *Node
 }
 
-// GetShardID returns the shard for which Choose last decided, or zero if it knew no route.
+// GetShardID returns the shard for which Choose or PrepareCall last decided, or zero if it knew no route.
 func (c *Call) GetShardID() ids.ShardID { return c.route.GetShard().ShardID() }
 
 // findRoute returns the newest route for call's key. Each look-up in a backlog
@@ -58,7 +58,7 @@ func (s *Selector) findRoute(call *Call) *pb.Route {
 }
 
 // PrepareCall looks up a new call's route, which is most of the first Choose's work in a large cluster.
-func (s *Selector) PrepareCall(call *Call) { s.findRoute(call) }
+func (s *Selector) PrepareCall(call *Call) { call.route = s.findRoute(call) }
 
 // Choose returns the node for call's next attempt. Unless that node IsReady, the
 // call must wait and ask again: when that node's dial ends, and periodically.

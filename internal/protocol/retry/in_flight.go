@@ -48,7 +48,8 @@ type InFlightLimit struct {
 	// Backlog describes the requests that wait for room.
 	Backlog admission.Backlog
 
-	inFlightBytes int
+	// chargedBytes counts the same attempts as a ConnectionWindow does.
+	inFlightBytes, chargedBytes int
 	// offeredBytes and answeredBytes decay with inFlightWindow, as of updateTime.
 	offeredBytes, answeredBytes float64
 	updateTime                  time.Duration
@@ -83,10 +84,12 @@ func (l *InFlightLimit) IsDraining() bool { return l.answeredBytes > l.offeredBy
 // BeginAttempt counts an attempt of byteCount bytes.
 func (l *InFlightLimit) BeginAttempt(byteCount int) {
 	l.inFlightBytes += byteCount + attemptOverheadBytes
+	l.chargedBytes += GetChargeBytes(byteCount)
 }
 
 // EndAttempt follows BeginAttempt. response is nil unless a node has answered.
 func (l *InFlightLimit) EndAttempt(byteCount int, response *pb.Response, now time.Duration) {
+	l.chargedBytes -= GetChargeBytes(byteCount)
 	byteCount += attemptOverheadBytes
 	l.inFlightBytes -= byteCount
 	switch {
