@@ -67,7 +67,16 @@ func (m *usageMonitor) getUtilization(earlier, later usageSample) float64 {
 	return min(usedCores/min(m.coreCount, float64(maxprocs.GetCoreCount())), 1)
 }
 
+func getCoreUsage(earlier, later usageSample) signals.CoreUsage {
+	total := float64(later.cores.Count)
+	return signals.CoreUsage{
+		Total: total, Own: float64(later.cpuTime-earlier.cpuTime) / float64(later.time.Sub(earlier.time)),
+		Idle: total * (1 - later.cores.GetUtilizationSince(earlier.cores)), Stolen: total * later.cores.GetStolenShareSince(earlier.cores),
+	}
+}
+
 func (m *usageMonitor) sampleUsage(ctx context.Context, nodeBudget *budget.Budget) {
+	var meanUsage signals.CoreUsage
 	window := m.latest.Load().window
 	ticker := time.NewTicker(signals.SampleInterval)
 	defer ticker.Stop()
@@ -79,13 +88,15 @@ func (m *usageMonitor) sampleUsage(ctx context.Context, nodeBudget *budget.Budge
 		}
 		nodeBudget.SetLiveHeapBytes(heap.GetLiveBytes())
 		nodeBudget.SetOpenFileLimit(budget.ReadOpenFileLimit())
-		latest := readUsageSample()
+		previous, latest := window[len(window)-1], readUsageSample()
+		meanUsage.AddSample(getCoreUsage(previous, latest), latest.time.Sub(previous.time))
 		window = append(window[max(0, len(window)-windowSampleCount):], latest)
 		oldest := window[0]
 		utilization := m.getUtilization(oldest, latest)
 		m.latest.Store(&usageReading{window: window, Resources: signals.Resources{
 			RunQueueDelay:  latest.delays.GetP99Since(oldest.delays),
 			CPUUtilization: utilization, CoreUtilization: max(utilization, latest.cores.GetUtilizationSince(oldest.cores)),
+			AvailableCPUShare: meanUsage.EstimateAvailableShare(m.coreCount),
 		}})
 	}
 }

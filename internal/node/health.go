@@ -66,7 +66,7 @@ func (s *healthSampler) updateVerdict() {
 	shared.Health.Update(leadership.Readings{
 		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending, IsCatchingUp: now < s.catchUpEnd,
 		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount,
-		CPUUtilization:   resources.GetOwnCoreUtilization(),
+		CPUUtilization: resources.CPUUtilization, AvailableCoreCount: resources.AvailableCPUShare * shared.Budget.Limits.CoreCount,
 		UncommittedBytes: shared.WriteScheduler.GetUncommittedBytes(),
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,
 	}, now)

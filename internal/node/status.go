@@ -73,6 +73,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		QueueingDelaySeconds: resources.NetworkWait.Seconds(),
 		CoreUtilization:      resources.CoreUtilization,
 		CoreCount:            n.shared.Budget.Limits.CoreCount,
+		AvailableCoreCount:   resources.AvailableCPUShare * n.shared.Budget.Limits.CoreCount,
 		CpuWaitSeconds:       resources.RunQueueDelay.Seconds(),
 		DiskWaitSeconds:      resources.DiskWait.Seconds(),
 		StoragePressure:      resources.StoragePressure,

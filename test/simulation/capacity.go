@@ -59,6 +59,8 @@ func (m *Machine) sampleResources() signals.Resources {
 	m.queues.diskUtilization = resources.DiskUtilization
 	ownUtilization := resources.CoreUtilization * (1 - m.ForeignCPUShare)
 	resources.CPUUtilization, resources.CoreUtilization = max(m.CPUUtilization, ownUtilization), ownUtilization+m.ForeignCPUShare
+	usage := signals.CoreUsage{Total: 1, Own: min(ownUtilization, 1-m.ForeignCPUShare), Idle: max(1-resources.CoreUtilization, 0)}
+	resources.AvailableCPUShare = usage.EstimateAvailableShare(1)
 	return resources
 }
 

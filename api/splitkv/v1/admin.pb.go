@@ -195,6 +195,8 @@ type NodeLoad struct {
 	SaturatedResource Resource `protobuf:"varint,13,opt,name=saturated_resource,json=saturatedResource,proto3,enum=splitkv.v1.Resource" json:"saturated_resource,omitempty"`
 	// The cores that the process may use.
 	CoreCount float64 `protobuf:"fixed64,14,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// How many of those it could get, beside other processes and the hypervisor. 0 if unknown.
+	AvailableCoreCount float64 `protobuf:"fixed64,300,opt,name=available_core_count,json=availableCoreCount,proto3" json:"available_core_count,omitempty"`
 	// Other nodes cannot dial its advertised address, so it gets no replica. unhealthy_reason has the error.
 	Unreachable bool `protobuf:"varint,15,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// The part of replica_count that has cut over to a split's children, and owns no key.
@@ -328,6 +330,13 @@ func (x *NodeLoad) GetSaturatedResource() Resource {
 func (x *NodeLoad) GetCoreCount() float64 {
 	if x != nil {
 		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetAvailableCoreCount() float64 {
+	if x != nil {
+		return x.AvailableCoreCount
 	}
 	return 0
 }
@@ -2762,7 +2771,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xe7\x06\n" +
+	"\rSTATE_REMOVED\x10\x03\"\x9a\a\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -2778,7 +2787,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11disk_wait_seconds\x18\f \x01(\x01R\x0fdiskWaitSeconds\x12C\n" +
 	"\x12saturated_resource\x18\r \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x12\x1d\n" +
 	"\n" +
-	"core_count\x18\x0e \x01(\x01R\tcoreCount\x12 \n" +
+	"core_count\x18\x0e \x01(\x01R\tcoreCount\x121\n" +
+	"\x14available_core_count\x18\xac\x02 \x01(\x01R\x12availableCoreCount\x12 \n" +
 	"\vunreachable\x18\x0f \x01(\bR\vunreachable\x120\n" +
 	"\x14frozen_replica_count\x18\x15 \x01(\rR\x12frozenReplicaCount\x122\n" +
 	"\x15damaged_replica_count\x18\x16 \x01(\rR\x13damagedReplicaCount\x12A\n" +

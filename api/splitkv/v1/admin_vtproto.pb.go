@@ -63,6 +63,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.DiskWaitSeconds = m.DiskWaitSeconds
 	r.SaturatedResource = m.SaturatedResource
 	r.CoreCount = m.CoreCount
+	r.AvailableCoreCount = m.AvailableCoreCount
 	r.Unreachable = m.Unreachable
 	r.FrozenReplicaCount = m.FrozenReplicaCount
 	r.DamagedReplicaCount = m.DamagedReplicaCount
@@ -1038,6 +1039,9 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		}
 	}
 	if this.UnarchivedLogCount != that.UnarchivedLogCount {
+		return false
+	}
+	if this.AvailableCoreCount != that.AvailableCoreCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2328,6 +2332,14 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AvailableCoreCount != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.AvailableCoreCount))))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.UnarchivedLogCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedLogCount))
@@ -4742,6 +4754,9 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if m.UnarchivedLogCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnarchivedLogCount))
 	}
+	if m.AvailableCoreCount != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6182,6 +6197,17 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCoreCount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AvailableCoreCount = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11728,6 +11754,17 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCoreCount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AvailableCoreCount = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

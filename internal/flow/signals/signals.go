@@ -20,6 +20,8 @@ type Resources struct {
 	CPUUtilization float64
 	// CoreUtilization also counts the kernel's and other processes' use of those cores.
 	CoreUtilization float64
+	// AvailableCPUShare is the CPUUtilization that the process could reach, by CoreUsage.EstimateAvailableShare. Zero is unknown.
+	AvailableCPUShare float64
 
 	// DiskWait is the mean wait of writes for the disk's bandwidth.
 	DiskWait time.Duration

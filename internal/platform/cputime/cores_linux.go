@@ -17,6 +17,8 @@ func ReadCores() (times CoreTimes) {
 		if allowed.IsSet(int(index)) {
 			times.busySeconds += core.User + core.System + core.IRQ + core.SoftIRQ + core.Steal
 			times.availableSeconds += core.Idle + core.Iowait + core.Nice
+			times.stolenSeconds += core.Steal
+			times.Count++
 		}
 	}
 	return times

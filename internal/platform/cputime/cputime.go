@@ -14,7 +14,21 @@ func Read() time.Duration {
 }
 
 // CoreTimes is the cumulative use of some cores, by all processes.
-type CoreTimes struct{ busySeconds, availableSeconds float64 }
+type CoreTimes struct {
+	// Count is the number of those cores.
+	Count int
+	// busySeconds includes stolenSeconds.
+	busySeconds, availableSeconds, stolenSeconds float64
+}
+
+// GetStolenShareSince returns the fraction of the time after earlier in which the hypervisor withheld the cores.
+func (t CoreTimes) GetStolenShareSince(earlier CoreTimes) float64 {
+	stolenSeconds := t.stolenSeconds - earlier.stolenSeconds
+	if stolenSeconds <= 0 {
+		return 0
+	}
+	return t.GetUtilizationSince(earlier) * stolenSeconds / max(t.busySeconds-earlier.busySeconds, stolenSeconds)
+}
 
 // GetUtilizationSince returns the fraction of the time after earlier in which the cores were busy.
 func (t CoreTimes) GetUtilizationSince(earlier CoreTimes) float64 {

@@ -2130,9 +2130,11 @@ type HealthSample struct {
 	// The sender has found itself slow, and takes no leadership.
 	IsSlow bool `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// Others would lead clearly better at this moment.
-	IsSuspect     bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuspect bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	// That of NodeLoad.
+	AvailableCoreCount float32 `protobuf:"fixed32,300,opt,name=available_core_count,json=availableCoreCount,proto3" json:"available_core_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HealthSample) Reset() {
@@ -2205,6 +2207,13 @@ func (x *HealthSample) GetIsSuspect() bool {
 		return x.IsSuspect
 	}
 	return false
+}
+
+func (x *HealthSample) GetAvailableCoreCount() float32 {
+	if x != nil {
+		return x.AvailableCoreCount
+	}
+	return 0
 }
 
 // LinkSample describes what the sender of a HealthSample sends to one peer.
@@ -3986,7 +3995,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x17earliest_cluster_micros\x18\x0e \x01(\x03R\x15earliestClusterMicros\x122\n" +
 	"\x15latest_cluster_micros\x18\x0f \x01(\x03R\x13latestClusterMicros\x12*\n" +
 	"\x11is_disk_exhausted\x18\x10 \x01(\bR\x0fisDiskExhausted\x128\n" +
-	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValuesJ\x04\b\r\x10\x0e\"\xf8\x01\n" +
+	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValuesJ\x04\b\r\x10\x0e\"\xab\x02\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +
@@ -3995,7 +4004,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\v2\x1b.splitkv.peer.v1.LinkSampleR\x05links\x12\x17\n" +
 	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12\x1d\n" +
 	"\n" +
-	"is_suspect\x18\x06 \x01(\bR\tisSuspect\"\xa1\x02\n" +
+	"is_suspect\x18\x06 \x01(\bR\tisSuspect\x121\n" +
+	"\x14available_core_count\x18\xac\x02 \x01(\x02R\x12availableCoreCount\"\xa1\x02\n" +
 	"\n" +
 	"LinkSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12*\n" +

@@ -600,6 +600,7 @@ func (m *HealthSample) CloneVT() *HealthSample {
 	r.CoreCount = m.CoreCount
 	r.IsSlow = m.IsSlow
 	r.IsSuspect = m.IsSuspect
+	r.AvailableCoreCount = m.AvailableCoreCount
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkSample, len(rhs))
 		for k, v := range rhs {
@@ -2040,6 +2041,9 @@ func (this *HealthSample) EqualVT(that *HealthSample) bool {
 		return false
 	}
 	if this.IsSuspect != that.IsSuspect {
+		return false
+	}
+	if this.AvailableCoreCount != that.AvailableCoreCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4809,6 +4813,14 @@ func (m *HealthSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AvailableCoreCount != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.AvailableCoreCount))))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe5
+	}
 	if m.IsSuspect {
 		i--
 		if m.IsSuspect {
@@ -7161,6 +7173,9 @@ func (m *HealthSample) SizeVT() (n int) {
 	}
 	if m.IsSuspect {
 		n += 2
+	}
+	if m.AvailableCoreCount != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12270,6 +12285,17 @@ func (m *HealthSample) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspect = bool(v != 0)
+		case 300:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCoreCount", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.AvailableCoreCount = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20246,6 +20272,17 @@ func (m *HealthSample) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspect = bool(v != 0)
+		case 300:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCoreCount", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.AvailableCoreCount = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,12 +1,14 @@
 package leadership
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 // unknownLatency leaves room for sums and for a margin's ratio.
@@ -30,10 +32,10 @@ var (
 
 // nodeHealth holds what one node has measured.
 type nodeHealth struct {
-	logSync, schedulingDelay  time.Duration
-	coreCount                 float64
-	links                     map[ids.NodeID]linkHealth
-	isSlow, needsConfirmation bool
+	logSync, schedulingDelay      time.Duration
+	coreCount, availableCoreCount float64
+	links                         map[ids.NodeID]linkHealth
+	isSlow, needsConfirmation     bool
 }
 
 // linkHealth describes the packets that a node sends to one peer.
@@ -164,11 +166,18 @@ func (v *healthView) hasFasterVoter(voters []ids.NodeID, by margin) bool {
 		}
 		latency := v.estimateLatency(voter, voters)
 		// Without spare cores, the voter would wait for one just as long once it has the load.
-		if v.nodes[voter].coreCount < 2*v.usedCoreCount {
+		if !v.hasSpareCores(voter) {
 			latency += v.filterDelay(max(v.nodes[v.self].schedulingDelay, v.runQueueDelay))
 		}
 		return int64(own) > by.ratio*int64(latency) && own > latency+by.difference
 	})
+}
+
+// hasSpareCores reports whether voter could get twice the cores that this node uses, or clearly more than this node can.
+func (v *healthView) hasSpareCores(voter ids.NodeID) bool {
+	health := v.nodes[voter]
+	return cmp.Or(health.availableCoreCount, health.coreCount) >= 2*v.usedCoreCount ||
+		signals.GetCPURatio(health.availableCoreCount, v.nodes[v.self].availableCoreCount) > 1
 }
 
 // isMostlyOutperformed reports whether isOutperformed holds for at least half of voterSets.

@@ -30,6 +30,8 @@ type Readings struct {
 	IsCatchingUp              bool
 	RunQueueDelay             time.Duration
 	CoreCount, CPUUtilization float64
+	// AvailableCoreCount is signals.Resources.AvailableCPUShare of CoreCount.
+	AvailableCoreCount float64
 	// UncommittedBytes is the size of the entries that the node's leaders are replicating.
 	UncommittedBytes int
 	// GetSegmentCounts returns the cumulative counts of the TCP segments to a peer.
@@ -169,7 +171,7 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 		nodes: map[ids.NodeID]nodeHealth{},
 	}
 	own := nodeHealth{
-		schedulingDelay: m.schedulingDelays.getQuantile(schedulingQuantile), coreCount: readings.CoreCount,
+		schedulingDelay: m.schedulingDelays.getQuantile(schedulingQuantile), coreCount: readings.CoreCount, availableCoreCount: readings.AvailableCoreCount,
 		links: make(map[ids.NodeID]linkHealth, len(m.peers)), isSlow: m.verdict.isSlow,
 	}
 	if now-m.syncs.lastTime < syncSampleLifetime { // An idle node could not disprove an old sample.
@@ -252,6 +254,11 @@ func (m *Monitor) IsImpaired(node ids.NodeID) bool {
 // IsProbablySlow is IsSlow, but includes this node from halfway to its verdict.
 func (m *Monitor) IsProbablySlow(node ids.NodeID) bool {
 	return m.IsSlow(node) || node == m.self && m.published.Load().verdict.suspectDuration >= confirmationPeriod/2
+}
+
+// GetAvailableCoreCount returns Readings.AvailableCoreCount of node, which may be this one. It is zero if unknown.
+func (m *Monitor) GetAvailableCoreCount(node ids.NodeID) float64 {
+	return m.published.Load().view.nodes[node].availableCoreCount
 }
 
 // GetLogSyncTime returns how long a sync of node's log takes, or has taken so far. It is zero if unknown.

@@ -171,6 +171,16 @@ func TestLeaderThatSaturatesItsCoresIsNotSlow(t *testing.T) {
 	require.Zero(t, m.transferCount)
 }
 
+func TestLeaderThatSaturatesItsShareOfTheCoresYieldsOnlyToMoreCPU(t *testing.T) {
+	for expectedCount, peerCoreCount := range []float64{3, 5} {
+		m := newModel()
+		m.readings[0].AvailableCoreCount, m.readings[1].AvailableCoreCount, m.readings[2].AvailableCoreCount = 2.7, peerCoreCount, peerCoreCount
+		m.impairments[0] = impairment{timerDelay: 60 * time.Millisecond, cpuUtilization: 2.7 / 8}
+		m.runFor(5 * time.Second)
+		require.Equal(t, expectedCount, m.transferCount)
+	}
+}
+
 func TestLeaderThatSaturatesItsLinkIsSlowOnlyWithAddedDelay(t *testing.T) {
 	for _, mebibytesPerSecond := range []int64{5, 20, 40, 100, 400} {
 		m := newModel()

@@ -15,7 +15,7 @@ import (
 func (m *Monitor) encodeHealth(own nodeHealth, congestedPeers []ids.NodeID, now time.Duration) *peerpb.HealthSample {
 	sample := &peerpb.HealthSample{
 		LogSyncMicros: encodeDelay(m.syncs.getQuantile(0.5)), SchedulingDelayMicros: encodeDelay(own.schedulingDelay),
-		CoreCount: float32(own.coreCount), IsSlow: m.verdict.isSlow,
+		CoreCount: float32(own.coreCount), AvailableCoreCount: float32(own.availableCoreCount), IsSlow: m.verdict.isSlow,
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.peers)) {
 		peer := m.peers[node]
@@ -38,7 +38,8 @@ func decodeDelay(micros uint32) time.Duration { return time.Duration(micros) * t
 func decodeHealth(sample *peerpb.HealthSample, sentAt time.Duration) *nodeHealth {
 	health := &nodeHealth{
 		logSync: decodeDelay(sample.LogSyncMicros), schedulingDelay: decodeDelay(sample.SchedulingDelayMicros),
-		coreCount: float64(sample.CoreCount), links: make(map[ids.NodeID]linkHealth, len(sample.Links)),
+		coreCount: float64(sample.CoreCount), availableCoreCount: float64(sample.AvailableCoreCount),
+		links:  make(map[ids.NodeID]linkHealth, len(sample.Links)),
 		isSlow: sample.IsSlow, needsConfirmation: sample.IsSuspect && !sample.IsSlow,
 	}
 	for _, link := range sample.Links {

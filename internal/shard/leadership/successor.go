@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -37,6 +38,8 @@ type Candidate struct {
 	ID ids.ReplicaID
 	Usage
 	IsSlow bool
+	// AvailableCoreCount is that of its node's Readings.
+	AvailableCoreCount float64
 }
 
 // SelectSuccessors keeps those of candidates that could best take over requestsPerSecond.
@@ -44,6 +47,13 @@ func SelectSuccessors(candidates []Candidate, requestsPerSecond float64) []Candi
 	if slices.ContainsFunc(candidates, func(candidate Candidate) bool { return !candidate.IsSlow }) {
 		candidates = slices.DeleteFunc(candidates, func(candidate Candidate) bool { return candidate.IsSlow })
 	}
+	var maxCoreCount float64
+	for _, candidate := range candidates {
+		maxCoreCount = max(maxCoreCount, candidate.AvailableCoreCount)
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate Candidate) bool {
+		return signals.GetCPURatio(candidate.AvailableCoreCount, maxCoreCount) < 1
+	})
 	keepLowest := func(tolerance float64, getValue func(Candidate) float64) {
 		lowest := math.Inf(1)
 		for _, candidate := range candidates {

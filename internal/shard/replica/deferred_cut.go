@@ -52,6 +52,7 @@ func (c *splitCoordinator) canDeferCut() bool {
 		// Later readings include the follower's cut.
 		return id != l.replica.id && (isFirstCall && l.followers.get(id).usage.CPUUtilization >= maxFollowerUtilization ||
 			!l.shared.Peers.IsLive(node) || !l.followers.isResponsive(id) || l.shared.Health.IsSlow(node) ||
+			c.getRelativeCPU(id) < c.getRelativeCPU(l.replica.id) ||
 			c.getProgress(id).GetPhase() == pb.SplitPhase_SPLIT_PHASE_DROPPED)
 	})
 }

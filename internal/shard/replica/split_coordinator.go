@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
@@ -227,6 +228,7 @@ func (c *splitCoordinator) tick() {
 		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
 		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
 		member.IsLeader = replica.ReplicaID() == l.replica.id
+		member.IsSlow = member.IsSlow || !member.IsLeader && c.getRelativeCPU(replica.ReplicaID()) < c.getRelativeCPU(l.replica.id)
 		member.DefersCut = member.IsLeader && applied.staging != nil && applied.staging.Progress().IsDeferred
 		if member.IsCatchingUp {
 			catchUpStarts[replica.ReplicaID()] = cmp.Or(c.catchUpStarts[replica.ReplicaID()], l.now)
@@ -309,7 +311,7 @@ func (c *splitCoordinator) describeSlowCatchUp() string {
 }
 
 // chooseLeaders keeps the busiest child on this node, where the clients are
-// connected, and spreads the others over the ready members that are not slow.
+// connected, and spreads the others over the ready members that are not slow, by their available CPU.
 func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID {
 	l := c.leader
 	isSlow := func(id ids.ReplicaID) bool { return l.shared.Health.IsProbablySlow(l.group.findNode(id)) }
@@ -322,7 +324,17 @@ func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID 
 		others = l.followers.excludeSlowFollowers(others)
 	}
 	rand.New(l.shared.Runtime).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return reshard.AssignLeaders(len(splitKeys)+1, c.getLoadShares(splitKeys), slices.Insert(others, 0, first))
+	return reshard.AssignLeaders(len(splitKeys)+1, c.getLoadShares(splitKeys), slices.Insert(others, 0, first), c.getRelativeCPU)
+}
+
+// getRelativeCPU returns the member's signals.GetCPURatio to the member with the most available cores.
+func (c *splitCoordinator) getRelativeCPU(id ids.ReplicaID) float64 {
+	l := c.leader
+	var maxCoreCount float64
+	for _, member := range l.replica.applied.Shard.Replicas {
+		maxCoreCount = max(maxCoreCount, l.shared.Health.GetAvailableCoreCount(member.NodeID()))
+	}
+	return signals.GetCPURatio(l.shared.Health.GetAvailableCoreCount(l.group.findNode(id)), maxCoreCount)
 }
 
 // listProgress returns the members' progress, the leader's first.

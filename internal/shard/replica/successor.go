@@ -41,6 +41,7 @@ func (t *leaderTransfer) listSuccessors() []leadership.Candidate {
 			(!needsDiskSpace || l.shared.Peers.HasDiskSpace(member.NodeID())) {
 			candidates = append(candidates, leadership.Candidate{
 				ID: id, Usage: l.followers.get(id).usage, IsSlow: l.shared.Health.IsSlow(member.NodeID()),
+				AvailableCoreCount: l.shared.Health.GetAvailableCoreCount(member.NodeID()),
 			})
 		}
 	}

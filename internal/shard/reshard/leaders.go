@@ -6,18 +6,19 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // idleChildShare is the load that a child without requests counts as, so that those spread too.
 const idleChildShare = 0.001
 
-// AssignLeaders spreads childCount children over candidates, so that each leads
-// about the same share of the load. The first candidate gets the busiest child.
-// shares has each child's fraction of recent requests, or is nil.
-func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID) []ids.ReplicaID {
+// AssignLeaders spreads childCount children over candidates, so that each uses about the same share of its
+// CPU. Each also follows all other children, so one with half the CPU of two others leads none. Among equals,
+// the first gets the busiest child. shares has each child's fraction of recent requests, or is nil.
+func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID, getRelativeCPU func(ids.ReplicaID) float64) []ids.ReplicaID {
 	if shares == nil {
-		shares = make([]float64, childCount)
+		shares = slices.Repeat([]float64{1 / float64(childCount)}, childCount)
 	}
 	order := make([]int, childCount)
 	for index := range order {
@@ -26,7 +27,11 @@ func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID)
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shares[b], shares[a]) })
 	leaders, loads := make([]ids.ReplicaID, childCount), make([]float64, len(candidates))
 	for _, child := range order {
-		candidate := slices.Index(loads, slices.Min(loads))
+		utilizations := make([]float64, len(candidates))
+		for index, id := range candidates {
+			utilizations[index] = (signals.FollowerCostShare + (1-signals.FollowerCostShare)*(loads[index]+shares[child])) / getRelativeCPU(id)
+		}
+		candidate := slices.Index(utilizations, slices.Min(utilizations))
 		leaders[child] = candidates[candidate]
 		loads[candidate] += shares[child] + idleChildShare
 	}

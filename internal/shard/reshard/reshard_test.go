@@ -111,7 +111,7 @@ func TestChildrenTileTheirParent(t *testing.T) {
 		begin := NewRecord(parent, splitKeys, version)
 		AssignIDs(begin, 7, 10)
 		record := Transition(parent, nil, &statepb.Control{Command: &statepb.Control_SplitBegin{SplitBegin: begin}}, 1, 0)
-		leaders := AssignLeaders(len(splitKeys)+1, nil, []ids.ReplicaID{3, 1, 2})
+		leaders := AssignLeaders(len(splitKeys)+1, nil, []ids.ReplicaID{3, 1, 2}, getEqualCPU)
 		commit := NewCommit(record, leaders)
 		require.True(t, IsFrozen(parent, Transition(parent, record, commit, 2, 0)))
 		require.Equal(t, version == ids.ClusterVersion1,
@@ -159,8 +159,28 @@ func TestCheckRequest(t *testing.T) {
 
 func TestAssignLeadersBalancesLoad(t *testing.T) {
 	candidates := []ids.ReplicaID{3, 1, 2}
-	require.Equal(t, []ids.ReplicaID{3, 1, 2, 3}, AssignLeaders(4, nil, candidates))
-	require.Equal(t, []ids.ReplicaID{2, 3, 2, 1, 1}, AssignLeaders(5, []float64{0.1, 0.6, 0.1, 0.2, 0}, candidates))
+	require.Equal(t, []ids.ReplicaID{3, 1, 2, 3}, AssignLeaders(4, nil, candidates, getEqualCPU))
+	require.Equal(t, []ids.ReplicaID{2, 3, 2, 1, 1}, AssignLeaders(5, []float64{0.1, 0.6, 0.1, 0.2, 0}, candidates, getEqualCPU))
+}
+
+func getEqualCPU(ids.ReplicaID) float64 { return 1 }
+
+func TestAssignLeadersFollowsAvailableCPU(t *testing.T) {
+	for name, test := range map[string]struct {
+		relativeCPU    []float64
+		expectedCounts [3]int
+	}{
+		"one starved follower":  {[]float64{1, 0.33, 1}, [3]int{3, 0, 3}},
+		"a starved leader":      {[]float64{0.5, 1, 1}, [3]int{0, 3, 3}},
+		"one of two is starved": {[]float64{1, 0.33}, [3]int{6, 0}},
+		"two smaller followers": {[]float64{1, 0.55, 0.55}, [3]int{4, 1, 1}},
+	} {
+		var counts [3]int
+		for _, leader := range AssignLeaders(6, nil, []ids.ReplicaID{1, 2, 3}[:len(test.relativeCPU)], func(id ids.ReplicaID) float64 { return test.relativeCPU[id-1] }) {
+			counts[leader-1]++
+		}
+		require.Equal(t, test.expectedCounts, counts, name)
+	}
 }
 
 func TestStragglerWaitRestartsWhenTheMajorityIsLost(t *testing.T) {
