@@ -35,6 +35,7 @@ func (c *arbitraryCluster) changeNode(n *Node) {
 		CpuUtilization: pickValue(c, 0, 0.1, 0.5, 1), CoreCount: pickValue(c, 0.0, 1, 8), DiskUtilization: pickValue(c, 0, 0.1, 1),
 		DiskTotalBytes: 1 << 40, DiskFreeBytes: pickValue[uint64](c, 0, 1<<34, 1<<39, 1<<39, 1<<40), Unreachable: c.drawFault(),
 	}
+	n.Load.AvailableCoreCount = n.Load.CoreCount * pickValue(c, 0, 0.1, 0.5, 1, 1, 1)
 	if n.Load.CoreUtilization = n.Load.CpuUtilization; c.IntN(2) == 0 {
 		n.Load.SaturatedResource, n.Load.QueueingDelaySeconds = c.drawResource(), c.Float64()
 		n.Load.CpuWaitSeconds, n.Load.DiskWaitSeconds = c.Float64(), c.Float64()

@@ -43,7 +43,7 @@ func (p *planner) balance() {
 
 // isHarmless reports whether an optional action undoes no other, and burdens no busy node.
 func isHarmless(s *shard, kind Kind, from, to *node) bool {
-	if s.pinned || s.mayHaveBacklog || s.hasVacated(to) || !to.isStable() || !to.isHealthy() || !to.hasHeadroom() || !s.leader.hasHeadroom() ||
+	if s.pinned || s.mayHaveBacklog || s.hasVacated(to) || !to.isStable() || !to.isHealthy() || to.isStarved() || !to.hasHeadroom() || !s.leader.hasHeadroom() ||
 		from.overload != nil || kind == TransferLeader && (to.hasFailedTransfer || s.hasLaggingReplica(to.Node)) {
 		return false
 	}

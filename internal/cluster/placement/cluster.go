@@ -85,6 +85,8 @@ type Node struct {
 	wasRelieved bool
 	// isLagging means that it has long been behind in every busy shard that it follows.
 	isLagging bool
+	// starvedCPUShare is getCPUShare of a starved node, and otherwise zero.
+	starvedCPUShare float64
 	// isInCutover means that its work is not known, because a shard has split, and not all children have reported.
 	isInCutover bool
 }
@@ -124,6 +126,8 @@ type Shard struct {
 	backingOff bool
 	// mayHaveSlowLeader means that it is too early to blame the shard's load for its backlog.
 	mayHaveSlowLeader bool
+	// awaitsStarvedFollower means that the shard is saturated, and commits nothing without a starved follower.
+	awaitsStarvedFollower bool
 	// maySplit means that the shard is busy enough, and that its last split has had its effect.
 	maySplit bool
 	// isNewChild means that splitHistory still has an ancestor.

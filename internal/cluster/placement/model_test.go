@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -31,6 +32,8 @@ type model struct {
 	moves                  []runningMove
 	// servesAll makes saturated nodes serve every request, so that the readings show the whole demand.
 	servesAll bool
+	// cpuShares holds the part of its one core that each starved node gets.
+	cpuShares map[ids.NodeID]float64
 	// noise multiplies each reading.
 	noise func() float64
 }
@@ -80,6 +83,9 @@ func (m *model) listDemands() []demand {
 		demands[s.Leader-1].cpu += (m.leaderCost - 1) * s.Load.WritesPerSecond / 300_000
 		demands[s.Leader-1].network += 2 * s.Load.WriteBytesPerSecond / m.networkBytesPerSecond
 	}
+	for id, share := range m.cpuShares {
+		demands[id-1].cpu /= share
+	}
 	return demands
 }
 
@@ -118,6 +124,10 @@ func (m *model) observe() *Cluster {
 			n.Load.SaturatedResource = pb.Resource_RESOURCE_DISK
 		} else if n.Load.CpuUtilization >= 0.9 {
 			n.Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+		}
+		if share := cmp.Or(m.cpuShares[ids.NodeID(n.Id)], 1); m.cpuShares != nil {
+			n.Load.CoreCount, n.Load.AvailableCoreCount, n.Load.CpuUtilization = 1, share*m.noise(), share*n.Load.CpuUtilization
+			n.Load.CoreUtilization = n.Load.CpuUtilization + 1 - share
 		}
 	}
 	return view

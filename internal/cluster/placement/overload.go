@@ -66,7 +66,7 @@ func IsShardSaturated(load *pb.ShardLoad) bool {
 
 // updateOverloads sets saturatedResource and overload of each node.
 func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
-	c.updateBacklogs(now, cluster)
+	c.updateBacklogs(now, cluster, markStarvedNodes(cluster))
 	served, mean := measureNodes(cluster)
 	bulk := sumWork(cluster, getBulkWork)
 	var minWork work
@@ -94,20 +94,23 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 }
 
 // mayBeSlow reports whether a shard's wait for resource may have a cause other than the node's load.
-func (n *Node) mayBeSlow(resource pb.Resource) bool {
+// A node that runs out of CPU far below healthyCPUShare is about to count as starved.
+func (n *Node) mayBeSlow(resource pb.Resource, healthyCPUShare float64) bool {
 	if resource == pb.Resource_RESOURCE_CPU {
-		return !IsNodeSaturated(n.Load) && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() >= 0.5
+		return !IsNodeSaturated(n.Load) && !n.isStarved() && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() >= 0.5 &&
+			signals.GetCPURatio(n.Load.GetCpuUtilization(), healthyCPUShare) < 1
 	}
 	return resource == pb.Resource_RESOURCE_NETWORK || resource == pb.Resource_RESOURCE_DISK
 }
 
 // updateBacklogs tells load that saturates a resource from a leader on which that resource
 // is slow. The first outlasts a change of leader, or the time that one would take.
-func (c *Controller) updateBacklogs(now time.Duration, cluster *Cluster) {
+func (c *Controller) updateBacklogs(now time.Duration, cluster *Cluster, healthyCPUShare float64) {
 	for index := range cluster.Shards {
 		s := &cluster.Shards[index]
 		leader := cluster.findNode(s.Leader)
-		if leader == nil || !leader.mayBeSlow(s.Load.GetSaturatedResource()) {
+		s.awaitsStarvedFollower = IsShardSaturated(s.Load) && cluster.needsStarvedFollower(s)
+		if leader == nil || s.awaitsStarvedFollower && leader.isHealthy() || !leader.mayBeSlow(s.Load.GetSaturatedResource(), healthyCPUShare) {
 			continue
 		}
 		history := c.getHistory(s.ShardID())
@@ -174,10 +177,10 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, 
 	if next.dimension == writtenBytes {
 		next.capacity /= max(n.Load.GetDiskUtilization(), 1) // The log goes first, so for a while a disk serves more than it can sustain.
 	} else if coreCount := n.Load.GetCoreCount(); next.resource == pb.Resource_RESOURCE_CPU && coreCount > 0 {
-		next.capacity = max(next.capacity, c.coreCapacity.addSample(now, served[requestCost], coreCount))
+		next.capacity = max(next.capacity, n.getCPUShare()*c.coreCapacity.addSample(now, served[requestCost], coreCount))
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
-	next.isSkewed = served[next.dimension] >= minWork[next.dimension]
+	next.isSkewed = served[next.dimension] >= n.getFairShare(next.resource)*minWork[next.dimension]
 	if served[next.dimension] == 0 || current == nil && !next.isSkewed {
 		return
 	}
@@ -193,12 +196,12 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, 
 	c.overloads[ids.NodeID(n.Id)] = &next
 }
 
-// inferOverloads gives the capacity of a saturated voter of s to the others. A
-// split gives them as much work, and their own signals would follow seconds later.
+// inferOverloads gives the capacity of a saturated voter of s, unless it is starved, to the others.
+// A split gives them as much work, and their own signals would follow seconds later.
 func (c *Controller) inferOverloads(now time.Duration, cluster *Cluster, s *Shard) {
 	for _, replica := range s.Replicas {
 		measured := c.overloads[replica.NodeID()]
-		if measured == nil || measured.isInferred || !measured.isSkewed || measured.saturatedTime != now {
+		if measured == nil || measured.isInferred || !measured.isSkewed || measured.saturatedTime != now || cluster.findNode(replica.NodeID()).isStarved() {
 			continue
 		}
 		for _, peer := range s.Replicas {
@@ -207,7 +210,8 @@ func (c *Controller) inferOverloads(now time.Duration, cluster *Cluster, s *Shar
 			if (current == nil && !isNew || current != nil && current.isInferred) && cluster.findNode(peer.NodeID()) != nil {
 				inferred := *measured
 				inferred.isInferred = true
-				inferred.capacity *= getSizeRatio(measured.resource, cluster.findNode(peer.NodeID()), cluster.findNode(replica.NodeID()))
+				n := cluster.findNode(peer.NodeID())
+				inferred.capacity *= getSizeRatio(measured.resource, n, cluster.findNode(replica.NodeID())) * n.getFairShare(measured.resource)
 				c.overloads[peer.NodeID()] = &inferred
 			}
 		}

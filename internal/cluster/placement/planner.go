@@ -278,11 +278,12 @@ func (s *shard) hasAvailableVoters() bool {
 	return !slices.ContainsFunc(s.voters, func(n *node) bool { return !n.isAvailable() })
 }
 
-// findLeaderTarget returns the available, healthy follower that compare ranks first, or nil.
+// findLeaderTarget returns the available, healthy follower that compare ranks first among the least starved, or nil.
 func (s *shard) findLeaderTarget(compare func(a, b *node) int) *node {
 	var best *node
 	for _, n := range s.voters {
-		if n != s.leader && n.isAvailable() && n.isHealthy() && !s.isDisconnectedFrom(n.Node) && (best == nil || compare(n, best) < 0) {
+		if n != s.leader && n.isAvailable() && n.isHealthy() && !s.isDisconnectedFrom(n.Node) &&
+			(best == nil || cmp.Or(compareCPUShares(n, best), compare(n, best)) < 0) {
 			best = n
 		}
 	}

@@ -56,8 +56,8 @@ type reliefRound struct {
 	hasSlowDisks bool
 }
 
-// relieve first splits the shards that fit on no node. Transfers, which are
-// nearly free, come next, because a shard takes one action at a time.
+// relieve first splits the shards that fit on no node. Transfers, which are nearly free, come next,
+// because a shard takes one action at a time. A starved node's shards may fit on another, so it transfers first.
 func (p *planner) relieve() {
 	p.splitStepBoundShards()
 	var overloaded []*node
@@ -72,6 +72,9 @@ func (p *planner) relieve() {
 	r := p.newReliefRound()
 	overloaded = slices.DeleteFunc(overloaded, func(n *node) bool { return r.getExcess(n) <= 1 })
 	for _, n := range overloaded {
+		if n.isStarved() {
+			r.shedLeaders(n)
+		}
 		r.splitHotShards(n)
 	}
 	for _, n := range overloaded {
@@ -144,13 +147,13 @@ func (o *overload) getTargetWork() float64 {
 // getExcess returns the overloaded node's projected work, as a multiple of what it should keep.
 func (r *reliefRound) getExcess(n *node) float64 {
 	o := n.overload
-	return n.work[o.dimension] / max(o.getTargetWork(), toleratedSkew*r.mean[o.dimension])
+	return n.work[o.dimension] / max(o.getTargetWork(), toleratedSkew*n.getFairShare(o.resource)*r.mean[o.dimension])
 }
 
-// canTakeWork also excludes a node that still has the work that it is shedding, and one whose cores other processes keep busy.
+// canTakeWork also excludes a node that still has the work that it is shedding, and one that is starved or whose cores other processes keep busy.
 func (n *node) canTakeWork() bool {
 	const maxForeignUtilization = 0.8
-	return n.isAvailable() && n.isHealthy() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
+	return n.isAvailable() && n.isHealthy() && !n.isStarved() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
 		(n.leavingCount == 0 || !n.isOverloaded()) && !n.awaitsSplit() &&
 		!signals.LacksCores(n.Load.GetCoreUtilization(), time.Duration(n.Load.GetCpuWaitSeconds()*float64(time.Second))) &&
 		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
@@ -158,7 +161,14 @@ func (n *node) canTakeWork() bool {
 
 // canTakeLeader ignores the signals of a node that has just received a snapshot, if from cannot wait for them to settle.
 func (n *node) canTakeLeader(from *node) bool {
-	return n.canTakeWork() || n.hasSnapshotLoad && n.overload == nil && from.hasCPUDemand(minUnmetDemandRatio)
+	return n.canTakeWork() || n.hasSnapshotLoad && !n.isStarved() && n.overload == nil && from.hasCPUDemand(minUnmetDemandRatio)
+}
+
+// outperforms reports whether from is out of CPU because it is starved, and n has clearly more. Then n takes leaders
+// although it is saturated or has just given them away: its own shards wait for from, which follows them.
+func (n *node) outperforms(from *node) bool {
+	return from.overload.resource == pb.Resource_RESOURCE_CPU && signals.GetCPURatio(n.getCPUShare(), from.getCPUShare()) > 1 &&
+		n.Load.GetSaturatedResource() != pb.Resource_RESOURCE_DISK
 }
 
 // compareTargets ranks nodes by the work of their machines, whose cores and disk they share.
@@ -179,7 +189,7 @@ func (r *reliefRound) shedLeaders(from *node) {
 			continue
 		}
 		to := s.findLeaderTarget(d.compareTargets)
-		if to != nil && to.canTakeLeader(from) && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
+		if to != nil && (to.outperforms(from) || to.canTakeLeader(from) && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to)) &&
 			d.isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}
@@ -230,7 +240,7 @@ func (n *node) hasCPUDemand(ratio float64) bool {
 }
 
 // findLeavingVoter returns the voter whose move would relieve from, or nil if s cannot move now. If from could not work
-// off a backlog, a hot shard's silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
+// off a backlog, or waits for a starved follower, a hot shard's silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
 func (s *shard) findLeavingVoter(from *node) *node {
 	if !slices.Contains(s.voters, from) {
 		return nil
@@ -239,7 +249,7 @@ func (s *shard) findLeavingVoter(from *node) *node {
 		return from
 	}
 	index := slices.IndexFunc(s.voters, func(n *node) bool { return n.Health != Live })
-	if index < 0 || s.busy || s.leader != from || !from.hasCPUDemand(maxDrainingUtilization) || !from.leadsHotShard(s) {
+	if index < 0 || s.busy || s.leader != from || !from.hasCPUDemand(maxDrainingUtilization) && !s.awaitsStarvedFollower || !from.leadsHotShard(s) {
 		return nil
 	}
 	return s.voters[index]
@@ -307,7 +317,7 @@ func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 	for _, to := range r.candidates {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
-		canAfford := to.hasHeadroom() || to.work[d] <= maxBusyTargetShare*from.work[d]
+		canAfford := to.hasHeadroom() || to.work[d] <= maxBusyTargetShare*from.work[d]/from.getFairShare(from.overload.resource)
 		if !isFull && canAfford && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(s, from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, leaving) <= tolerated && !r.conflictsWithLeaving(s, leaving, to) {
@@ -331,16 +341,16 @@ func (r *reliefRound) relievesMachine(s *shard, from, to *node, shifted float64)
 		return r.machineCount <= len(s.voters)
 	}
 	d := from.overload.dimension
-	return to.machine.getMeanWork(d)+shifted/float64(len(to.machine.nodes)) < from.machine.getMeanWork(d)
+	return to.machine.getMeanWork(d)+shifted/float64(len(to.machine.nodes)) < from.machine.getMeanWork(d)/from.getFairShare(from.overload.resource)
 }
 
 func (m *machine) getMeanWork(d dimension) float64 { return m.work[d] / float64(len(m.nodes)) }
 
 // isRelief reports whether shifting work leaves both nodes clearly better off
-// than from was. That lowers the sum of squares of work, so the reverse action
+// than from was. That lowers the sum of squares of work, each divided by its node's CPU share, so the reverse action
 // cannot also pass.
 func (d dimension) isRelief(from, to *node, shifted float64) bool {
-	sizeRatio := min(getSizeRatio(from.overload.resource, to.Node, from.Node), 1)
+	sizeRatio := min(getSizeRatio(from.overload.resource, to.Node, from.Node), 1) * to.getCPUShare() / from.getFairShare(from.overload.resource)
 	return shifted >= minReliefShare*from.work[d] && to.work[d]+shifted <= maxTargetShare*sizeRatio*from.work[d]
 }
 

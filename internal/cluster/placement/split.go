@@ -67,7 +67,8 @@ func (r *reliefRound) splitHotShards(from *node) {
 			continue
 		}
 		// A follower's share would ask for too few children, and its capacity was not even measured.
-		if o.isInferred && (s.leader != from || utilization < maxShardUtilization) {
+		// A starved follower only has to leave.
+		if (o.isInferred || from.isStarved()) && s.leader != from || o.isInferred && utilization < maxShardUtilization {
 			continue
 		}
 		hasRoom, spareCount := false, 0

@@ -20,7 +20,7 @@ const (
 // the number of zones. Without it, a round that repairs a lost zone compares
 // every shard with every node.
 type targetIndex struct {
-	// zones holds each zone's candidates: healthy ones, and those with a free slot, first, then by rank.
+	// zones holds each zone's candidates: healthy ones, those that are not starved, and those with a free slot, first, then by rank.
 	zones     [][]*node
 	zoneIndex map[string]int
 	rank      func(a, b *node) int
@@ -71,6 +71,9 @@ func (t *targetIndex) compareReadiness(a, b *node) int {
 			return -1
 		}
 		return 1
+	}
+	if order := compareCPUShares(a, b); order != 0 && a.isStarved() != b.isStarved() {
+		return order
 	}
 	if !t.unpaced && a.isFull != b.isFull {
 		if a.isFull {

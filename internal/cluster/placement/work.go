@@ -37,6 +37,14 @@ func getSizeRatio(resource pb.Resource, n, other *Node) float64 {
 	return n.Load.CoreCount / other.Load.CoreCount
 }
 
+// getFairShare returns the part of a healthy node's work with which n would use as much of resource.
+func (n *Node) getFairShare(resource pb.Resource) float64 {
+	if resource != pb.Resource_RESOURCE_CPU {
+		return 1
+	}
+	return n.getCPUShare()
+}
+
 // work is what a replica, or all of a node's, takes in each dimension.
 type work [dimensionCount]float64
 

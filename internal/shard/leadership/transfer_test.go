@@ -31,7 +31,8 @@ func TestSuccessorIsHealthyAndHasLeastStoragePressureThenMostCPU(t *testing.T) {
 	selectIDs := func(requestsPerSecond float64) (selected []ids.ReplicaID) {
 		candidates := []Candidate{
 			{ID: 1, Usage: Usage{StoragePressure: 0.1}}, {ID: 2, Usage: Usage{CPUUtilization: 0.6}},
-			{ID: 3, Usage: Usage{CPUUtilization: 0.2}}, {ID: 4, IsSlow: true},
+			{ID: 3, Usage: Usage{CPUUtilization: 0.2}, AvailableCoreCount: 4}, {ID: 4, IsSlow: true},
+			{ID: 5, Usage: Usage{CPUUtilization: 0.1}, AvailableCoreCount: 1},
 		}
 		for index := range candidates {
 			candidates[index].Tick()

@@ -1,0 +1,99 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// newStarvedModel leaves node 2 a third of its core.
+func newStarvedModel(nodeCount int) *model {
+	m := newModel(nodeCount)
+	m.cpuShares = map[ids.NodeID]float64{2: 1.0 / 3}
+	return m
+}
+
+func TestStarvedNodeGivesAllLeadersToSaturatedVoter(t *testing.T) {
+	m := newStarvedModel(3)
+	m.Nodes[2].Health = Suspect
+	m.Nodes[0].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+	for index := range ids.NodeID(4) {
+		m.addShard(20_000, 1+index%2, 2-index%2, 3)
+	}
+	actions := m.run(t, time.Second)
+	require.Equal(t, 2, countActions(actions, TransferLeader))
+	require.Len(t, actions, 2)
+	require.Less(t, m.getPeakDemand(), 0.9)
+	require.Empty(t, m.run(t, time.Minute))
+}
+
+func TestStarvedLeaderTransfersShardThatFitsOnAnotherNode(t *testing.T) {
+	m := newStarvedModel(9)
+	m.addShard(50_000, 2, 1, 3)
+	actions := m.run(t, time.Minute)
+	require.Equal(t, TransferLeader, actions[0].Kind)
+	require.Zero(t, countActions(actions, SplitShard))
+}
+
+func TestStarvedNodeWithMeanWorkIsRelieved(t *testing.T) {
+	m := newStarvedModel(6)
+	for index := range ids.NodeID(36) {
+		m.addShard(5000, 1+index%6, 1+(index+1)%6, 1+(index+2)%6)
+	}
+	require.Greater(t, m.getPeakDemand(), 1.4)
+	actions := m.run(t, 5*time.Second)
+	require.Less(t, m.getPeakDemand(), 0.8, actions)
+}
+
+func TestStarvedNodeIsNoTarget(t *testing.T) {
+	for name, addShards := range map[string]func(*model){
+		"relief": func(m *model) { m.addShard(200_000, 1, 3, 4) },
+		"balance": func(m *model) {
+			for range 12 {
+				m.addShard(100, 1, 2, 3)
+			}
+		},
+		"repair": func(m *model) {
+			m.Nodes[2].Health = Dead
+			for range 4 {
+				m.addShard(100, 1, 3, 4)
+			}
+		},
+	} {
+		m := newStarvedModel(6)
+		addShards(m)
+		actions := m.run(t, time.Minute)
+		require.NotEmpty(t, actions, name)
+		require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.To == 2 }), name)
+	}
+}
+
+func TestShardThatWaitsForStarvedFollowerReplacesSilentVoter(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		m := newModel(6)
+		if isStarved {
+			m.cpuShares = map[ids.NodeID]float64{2: 0.2}
+		}
+		m.Nodes[2].Health = Suspect
+		for range 3 {
+			m.addShard(10_000, 1, 2, 3)
+			m.Shards[len(m.Shards)-1].Load.SaturatedResource, m.Shards[len(m.Shards)-1].Load.DiskBytes = pb.Resource_RESOURCE_NETWORK, 1<<20
+		}
+		require.Equal(t, isStarved, slices.ContainsFunc(m.decide(), func(action Action) bool { return action.From == 3 }))
+	}
+}
+
+func TestClusterWithStarvedNodesComesToRest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawModel(t)
+		m.cpuShares = rapid.MapOfN(rapid.Map(rapid.IntRange(1, len(m.Nodes)), func(id int) ids.NodeID { return ids.NodeID(id) }),
+			rapid.Float64Range(0.1, 1), 1, 3).Draw(t, "cpu_shares")
+		m.settle(t)
+	})
+}
