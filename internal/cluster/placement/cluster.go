@@ -30,7 +30,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-// maxConcurrentMoves bounds the learners that relief seeds for one shard.
+// maxConcurrentMoves bounds the learners that relief and repair seed for one shard.
 const maxConcurrentMoves = 3
 
 // Health is the directory's classification of a node.
@@ -116,10 +116,12 @@ type Shard struct {
 
 	// The Controller fills in the rest.
 
-	// inFlight holds one action, or several moves for relief.
+	// inFlight holds one action, or several moves for relief and repair.
 	inFlight []Action
 	// isStalled means that the shard has had no leader for stallDuration, so that its moves cannot end.
 	isStalled bool
+	// hasOverdueMove means that the shard has been moving for longer than getOverdueDuration.
+	hasOverdueMove bool
 	// awaitsSiblings means that its split's other children, and so its nodes' work, are not all known yet.
 	awaitsSiblings bool
 	// backingOff means that the last action failed recently.

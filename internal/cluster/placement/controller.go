@@ -49,6 +49,8 @@ type Controller struct {
 	coreCapacity coreCapacity
 	// leaderlessStarts holds since when each shard has had no leader.
 	leaderlessStarts map[ids.ShardID]time.Duration
+	// moveStarts holds since when each shard has been moving replicas.
+	moveStarts map[ids.ShardID]time.Duration
 	// coldStarts holds, for each automatic boundary, since when its two shards could merge.
 	coldStarts map[string]time.Duration
 }

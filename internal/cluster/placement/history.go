@@ -130,16 +130,21 @@ func markDisconnectedNodes(cluster *Cluster) {
 	}
 }
 
-// updateStalls sets isStalled of each shard.
+// updateStalls sets isStalled and hasOverdueMove of each shard.
 func (c *Controller) updateStalls(now time.Duration, cluster *Cluster) {
-	starts := map[ids.ShardID]time.Duration{}
+	starts, moveStarts := map[ids.ShardID]time.Duration{}, map[ids.ShardID]time.Duration{}
 	for index := range cluster.Shards {
-		if s := &cluster.Shards[index]; s.Leader == 0 {
+		s := &cluster.Shards[index]
+		if s.IsMoving() {
+			start := cmp.Or(c.moveStarts[s.ShardID()], now)
+			moveStarts[s.ShardID()], s.hasOverdueMove = start, now-start >= s.getOverdueDuration()
+		}
+		if s.Leader == 0 {
 			start := cmp.Or(c.leaderlessStarts[s.ShardID()], now)
 			starts[s.ShardID()], s.isStalled = start, now-start >= stallDuration
 		}
 	}
-	c.leaderlessStarts = starts
+	c.leaderlessStarts, c.moveStarts = starts, moveStarts
 }
 
 // updateLag sets isLagging of each node.

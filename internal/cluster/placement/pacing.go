@@ -100,24 +100,40 @@ func (s *shard) hasCapacity(kind Kind, to *node) bool {
 	}
 }
 
-// takeSlots charges the snapshot of s to its sender and its receiver.
-func (p *planner) takeSlots(s *shard, source, to *node) {
-	slots := 1
+// slotUse is what one snapshot takes of its sender and its receiver. source is nil while the shard has no leader.
+type slotUse struct {
+	source, to *node
+	slotCount  int
+}
+
+func newSlotUse(s *shard, source, to *node) slotUse {
 	if s.Load.GetDiskBytes() >= largeShardBytes {
-		slots = largeShardSlots
+		return slotUse{source, to, largeShardSlots}
 	}
+	return slotUse{source, to, 1}
+}
+
+// addSlotUse takes the slots if sign is 1, and releases them if it is -1.
+func (p *planner) addSlotUse(use slotUse, sign int) {
+	source, to, slotCount := use.source, use.to, sign*use.slotCount
 	if source != nil {
-		source.sendCount++
-		source.sendSlots += slots
-		source.machine.sendSlots += slots
+		source.sendCount += sign
+		source.sendSlots += slotCount
+		source.machine.sendSlots += slotCount
 	}
-	to.receiveSlots += slots
-	to.machine.receiveSlots += slots
+	to.receiveSlots += slotCount
+	to.machine.receiveSlots += slotCount
 	for _, n := range to.machine.nodes {
-		if !n.isFull && !n.hasReceiveSlot() {
+		if n.isFull == n.hasReceiveSlot() {
 			p.targets.remove(n)
-			n.isFull = true
+			n.isFull = !n.isFull
 			p.targets.insert(n)
 		}
 	}
+}
+
+// getOverdueDuration returns the age from which a move of s is so slow that it uses little of what its slots stand for.
+func (s *Shard) getOverdueDuration() time.Duration {
+	const minBytesPerSecond = 32 << 20
+	return startTimeout + time.Duration(s.Load.GetDiskBytes()/minBytesPerSecond)*time.Second
 }

@@ -1,9 +1,5 @@
 package placement
 
-import (
-	"slices"
-)
-
 // Two nodes are peers if they share a shard. A node sends one frame to each peer in a round,
 // however many shards they share, so fewer peers mean fewer packets. No replica moves only
 // to reduce them: they choose among the moves that are needed. See journal/voter-sets.md.
@@ -67,7 +63,7 @@ func (p *planner) preferPeer(s *shard, from, best *node, isEligible func(*node) 
 	chosen, minCost, conflicts := best, peers.getLinkCost(s, best, from), s.countConflicts(best, from)
 	for _, voter := range s.voters {
 		for n := range peers[voter] {
-			if slices.Contains(s.voters, n) || !p.targets.accept(n) || p.targets.compareReadiness(n, best) > 0 ||
+			if s.isOccupying(n) || !p.targets.accept(n) || p.targets.compareReadiness(n, best) > 0 ||
 				!n.hasDiskSpace(s.Load.GetDiskBytes()) || s.countConflicts(n, from) > conflicts || !isEligible(n) {
 				continue
 			}

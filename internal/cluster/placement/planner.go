@@ -22,6 +22,8 @@ type planner struct {
 	targets      *targetIndex
 	peers        peerTable
 	actions      []Action
+	// overdueSlots are those of the overdue moves that repair nothing.
+	overdueSlots []slotUse
 }
 
 type node struct {
@@ -53,6 +55,8 @@ type shard struct {
 	inScope                  bool
 	// running holds the actions of earlier rounds.
 	running []Action
+	// leavingVoters are those that project has taken from voters.
+	leavingVoters []*node
 	// busy means that the shard can take no further action in this round.
 	busy         bool
 	hasNewAction bool
@@ -202,7 +206,10 @@ func (p *planner) project(s *shard, action Action) {
 	kind, from, to := action.Kind, p.findNode(action.From), p.findNode(action.To)
 	s.busy = true
 	if kind == MoveReplica && to != nil && !s.isStalled && !s.FindReplicaOnNode(action.To).IsVoter() {
-		p.takeSlots(s, cmp.Or(p.findNode(action.Source), s.leader), to)
+		use := newSlotUse(s, cmp.Or(p.findNode(action.Source), s.leader), to)
+		if p.addSlotUse(use, 1); s.hasOverdueMove && !s.isRepair(action) {
+			p.overdueSlots = append(p.overdueSlots, use)
+		}
 	}
 	p.targets.remove(from, to)
 	defer p.targets.insert(from, to)
@@ -215,7 +222,7 @@ func (p *planner) project(s *shard, action Action) {
 		p.peers.addShard(s, -1)
 		defer p.peers.addShard(s, 1)
 		if index := slices.Index(s.voters, from); index >= 0 {
-			s.voters = slices.Delete(s.voters, index, index+1)
+			s.voters, s.leavingVoters = slices.Delete(s.voters, index, index+1), append(s.leavingVoters, from)
 			from.addReplica(s, -1)
 			if !s.isStalled {
 				from.leavingCount++

@@ -222,10 +222,7 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 		} else if to := r.findTarget(s, from, leaving); to != nil {
 			move := Action{
 				Kind: MoveReplica, Shard: s.ShardID(), From: leaving.getID(), To: to.getID(), Source: source.getID(),
-				Reason: reliefReasons[from.overload.resource], IsUrgent: from.needsUrgentMoves(),
-			}
-			for index, other := range s.running {
-				move.ConcurrentTargets[index] = other.To
+				Reason: reliefReasons[from.overload.resource], IsUrgent: from.needsUrgentMoves(), ConcurrentTargets: s.listConcurrentTargets(),
 			}
 			r.addAction(s, move)
 			return true

@@ -10,7 +10,8 @@ import (
 )
 
 // repair starts the mandatory actions. Shards that are short of a voter get
-// the free slots first: the system shard, and then the hottest.
+// the free slots first: the system shard, and then the hottest. They wait
+// neither for their own moves, nor for the slots of other shards' overdue ones.
 func (p *planner) repair() {
 	for _, s := range p.shards {
 		if reason := p.findCancelReason(s); reason != "" {
@@ -25,8 +26,14 @@ func (p *planner) repair() {
 			zones.add(n.Zone)
 		}
 	}
+	for _, use := range p.overdueSlots {
+		p.addSlotUse(use, -1)
+	}
 	for _, s := range p.listDegradedShards() {
 		p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
+	}
+	for _, use := range p.overdueSlots {
+		p.addSlotUse(use, 1)
 	}
 	for _, s := range p.shards {
 		if !s.busy {
@@ -92,7 +99,7 @@ func (s *Shard) isRepair(action Action) bool {
 // listDegradedShards returns the shards that may need a voter and can take an action, the most urgent first.
 func (p *planner) listDegradedShards() (degraded []*shard) {
 	for _, s := range p.shards {
-		if !s.busy && (len(s.voters) < p.getVoterTarget(s) || !s.hasAvailableVoters()) {
+		if !s.busy && len(s.voters) < p.getVoterTarget(s) || !s.hasAvailableVoters() && (!s.busy || s.canAddLearner()) {
 			degraded = append(degraded, s)
 		}
 	}
@@ -106,20 +113,42 @@ func (p *planner) listDegradedShards() (degraded []*shard) {
 	return degraded
 }
 
+// canAddLearner reports whether s is busy only with learners, beside which its leader accepts one more.
+func (s *shard) canAddLearner() bool {
+	return len(s.running) > 0 && len(s.running) < maxConcurrentMoves && s.leader != nil && !s.hasNewAction && !s.backingOff &&
+		!slices.ContainsFunc(s.running, func(move Action) bool {
+			// Only a learner has a source, and only from the cluster version that allows several.
+			return move.Kind != MoveReplica || s.FindReplicaOnNode(move.To).GetSourceReplicaId() == 0
+		})
+}
+
+// listConcurrentTargets returns the Action.ConcurrentTargets of a further move of s.
+func (s *shard) listConcurrentTargets() (targets [maxConcurrentMoves - 1]ids.NodeID) {
+	for index, other := range s.running {
+		targets[index] = other.To
+	}
+	return targets
+}
+
 // restoreVoters replaces a dead voter, or adds one if s has fewer than voterCount.
 func (p *planner) restoreVoters(s *shard, voterCount int) {
-	liveCount := 0
+	liveCount, presentCount := 0, 0
 	var dead *node
-	for _, n := range s.voters {
-		if n.Health == Live {
+	for _, n := range slices.Concat(s.voters, s.leavingVoters) {
+		if s.isMovingTo(n) {
+			continue
+		}
+		if presentCount++; n.Health == Live {
 			liveCount++
-		} else if n.State != pb.Node_STATE_ACTIVE || n.Health == Dead && !p.frozen {
+		} else if (n.State != pb.Node_STATE_ACTIVE || n.Health == Dead && !p.frozen) && slices.Contains(s.voters, n) {
 			dead = n
 		}
 	}
 	switch {
-	case 2*liveCount <= len(s.voters):
+	case 2*liveCount <= presentCount:
 		// Without a quorum, no membership change can commit.
+	case s.busy && (dead == nil || len(s.voters) > p.getVoterTarget(s)):
+		// Only a replacement runs beside other moves.
 	case dead != nil:
 		p.replaceVoter(s, dead, ReasonDeadNode)
 	case len(s.voters) < voterCount && !p.frozen:
@@ -167,19 +196,31 @@ func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
 	}
 }
 
-// startRepair leaves the choice of the source to the leader, unless a follower sends fewer snapshots.
+// startRepair leaves the choice of the source to the leader, unless a follower sends fewer snapshots, or
+// other moves run. Those may remove their voters, and so end the snapshots that these send.
 func (p *planner) startRepair(s *shard, from, to *node, reason Reason) {
-	source := s.leader
-	for _, n := range s.voters {
-		if n != from && n.sendSlots < source.sendSlots && n.hasSendSlot() &&
-			n.Health == Live && n.isHealthy() && n.overload == nil && s.hasCurrentReplica(n.getID()) {
-			source = n
+	var source *node
+	if s.leader.getID() == s.Leader && s.leader.hasSendSlot() {
+		source = s.leader
+	}
+	for _, candidates := range [][]*node{s.voters, s.leavingVoters} {
+		for _, n := range candidates {
+			if n != from && (source == nil || n.sendSlots < source.sendSlots) && n.hasSendSlot() && !s.isMovingTo(n) &&
+				(n.getID() == s.Leader || n.Health == Live && n.isHealthy() && n.overload == nil && s.hasCurrentReplica(n.getID())) {
+				source = n
+			}
+		}
+		if source != nil {
+			break
 		}
 	}
-	if source == s.leader {
+	if source == s.leader && len(s.running) == 0 {
 		p.start(s, MoveReplica, from, to, reason)
-	} else if p.hasBudget() && !to.isFull {
-		p.addAction(s, Action{Kind: MoveReplica, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Source: source.getID(), Reason: reason})
+	} else if source != nil && p.hasBudget() && !to.isFull {
+		p.addAction(s, Action{
+			Kind: MoveReplica, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Source: source.getID(), Reason: reason,
+			ConcurrentTargets: s.listConcurrentTargets(),
+		})
 	}
 }
 

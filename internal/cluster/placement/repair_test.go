@@ -67,3 +67,47 @@ func TestSaturatedShardSplitsDuringItsRepair(t *testing.T) {
 		require.Equal(t, SplitShard, actions[0].Kind)
 	}
 }
+
+// beginMove makes the shard at index replace its voter on from, as after an operator's command. Replica IDs equal node IDs.
+func (m *model) beginMove(index int, from, to uint64) {
+	s := &m.Shards[index]
+	for _, replica := range s.Replicas {
+		replica.ReplicaId = replica.NodeId
+	}
+	s.Replicas = append(s.Replicas, &pb.Replica{ReplicaId: to, NodeId: to, Role: pb.Replica_ROLE_LEARNER, ReplacesReplicaId: from, SourceReplicaId: from})
+}
+
+func TestRepairStartsBesideTheMoveOfItsShard(t *testing.T) {
+	for leavingID, expectedSource := range map[uint64]ids.NodeID{1: 2, 2: 1} {
+		m := newDegradedModel(6, 1000)
+		m.beginMove(0, leavingID, 4)
+		m.Nodes[4].Machine = m.Nodes[leavingID-1].Machine // The repair may end first.
+		require.Equal(t, []Action{{
+			Kind: MoveReplica, Shard: 2, From: 3, To: 6, Source: expectedSource, Reason: ReasonDeadNode, ConcurrentTargets: [2]ids.NodeID{4},
+		}}, m.decide())
+		require.Empty(t, m.decide())
+	}
+}
+
+func TestLearnerIsNoPartOfTheQuorumForARepair(t *testing.T) {
+	m := newDegradedModel(6, 1000)
+	m.beginMove(0, 2, 4)
+	m.Nodes[1].Health = Suspect
+	require.Empty(t, m.decide())
+}
+
+func TestRepairTakesTheSlotsOfOverdueMoves(t *testing.T) {
+	m := newDegradedModel(6, 1000)
+	for index := range 2 {
+		m.addShard(0, 5, 6, 1)
+		m.beginMove(1+index, 6, 4)
+		m.Shards[1+index].Progress = []*pb.ReplicaStatus{{NodeId: 6, Current: true}}
+	}
+	m.Nodes[4].Load.Unreachable, m.Nodes[5].Load.Unreachable = true, true // Node 4 is the only target.
+	var actions []Action
+	for len(actions) == 0 && m.now < 2*time.Minute {
+		actions = m.decide()
+	}
+	require.InDelta(t, m.Shards[1].getOverdueDuration(), m.now, float64(time.Second))
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 4, Reason: ReasonDeadNode}}, actions)
+}

@@ -111,7 +111,7 @@ func (t *targetIndex) insert(nodes ...*node) {
 func (t *targetIndex) find(s *shard, from *node, tolerated int) (best *node, bestConflicts int) {
 	for _, zone := range t.zones {
 		for _, n := range zone {
-			if slices.Contains(s.voters, n) || !n.hasDiskSpace(s.Load.GetDiskBytes()) {
+			if s.isOccupying(n) || !n.hasDiskSpace(s.Load.GetDiskBytes()) {
 				continue
 			}
 			conflicts := s.countConflicts(n, from)
@@ -125,6 +125,13 @@ func (t *targetIndex) find(s *shard, from *node, tolerated int) (best *node, bes
 		}
 	}
 	return best, bestConflicts
+}
+
+// isOccupying reports whether n has or gets a voter of s, or is on the machine of a live one that a running move has yet to remove.
+func (s *shard) isOccupying(n *node) bool {
+	return slices.Contains(s.voters, n) || slices.ContainsFunc(s.leavingVoters, func(leaving *node) bool {
+		return leaving == n || leaving.machine == n.machine && leaving.Health == Live
+	})
 }
 
 // findEquivalent returns the best node that can replace from without adding a conflict, or nil.
