@@ -190,7 +190,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Message is one-way. Exactly one of the fields after carried_ping is set.
@@ -727,6 +727,7 @@ type ReplicaMessage struct {
 	RecoveryReply  *RecoveryReply         `protobuf:"bytes,7,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
 	Absence        *Absence               `protobuf:"bytes,8,opt,name=absence,proto3" json:"absence,omitempty"`
 	SeedReport     *SeedReport            `protobuf:"bytes,15,opt,name=seed_report,json=seedReport,proto3" json:"seed_report,omitempty"`
+	SeedRequest    *SeedRequest           `protobuf:"bytes,310,opt,name=seed_request,json=seedRequest,proto3" json:"seed_request,omitempty"`
 	Wake           *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
 	CommitHint     *CommitHint            `protobuf:"bytes,16,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	ReadIndexQuery *ReadIndexQuery        `protobuf:"bytes,70,opt,name=read_index_query,json=readIndexQuery,proto3" json:"read_index_query,omitempty"`
@@ -830,6 +831,13 @@ func (x *ReplicaMessage) GetAbsence() *Absence {
 func (x *ReplicaMessage) GetSeedReport() *SeedReport {
 	if x != nil {
 		return x.SeedReport
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetSeedRequest() *SeedRequest {
+	if x != nil {
+		return x.SeedRequest
 	}
 	return nil
 }
@@ -3131,9 +3139,11 @@ type SnapshotMessage struct {
 	// Set with pull: the number of chunks requested from its index on.
 	PullCount uint64 `protobuf:"varint,93,opt,name=pull_count,json=pullCount,proto3" json:"pull_count,omitempty"`
 	// Set with pull: the receiver needs no chunk below this index.
-	WrittenCount  uint64 `protobuf:"varint,94,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrittenCount uint64 `protobuf:"varint,94,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
+	// Set with accept: for how long in all the receiver has had nothing to do but wait for the sender.
+	SenderWaitMicros int64 `protobuf:"varint,310,opt,name=sender_wait_micros,json=senderWaitMicros,proto3" json:"sender_wait_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotMessage) Reset() {
@@ -3246,6 +3256,13 @@ func (x *SnapshotMessage) GetPullCount() uint64 {
 func (x *SnapshotMessage) GetWrittenCount() uint64 {
 	if x != nil {
 		return x.WrittenCount
+	}
+	return 0
+}
+
+func (x *SnapshotMessage) GetSenderWaitMicros() int64 {
+	if x != nil {
+		return x.SenderWaitMicros
 	}
 	return 0
 }
@@ -3391,9 +3408,11 @@ type SeedReport struct {
 	// The transfer has succeeded or failed.
 	HasEnded bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	// The snapshot is at or after this log index.
-	MinIndex      uint64 `protobuf:"varint,5,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinIndex uint64 `protobuf:"varint,5,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// The latest SnapshotMessage.sender_wait_micros.
+	SenderWaitMicros int64 `protobuf:"varint,310,opt,name=sender_wait_micros,json=senderWaitMicros,proto3" json:"sender_wait_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SeedReport) Reset() {
@@ -3461,6 +3480,83 @@ func (x *SeedReport) GetMinIndex() uint64 {
 	return 0
 }
 
+func (x *SeedReport) GetSenderWaitMicros() int64 {
+	if x != nil {
+		return x.SenderWaitMicros
+	}
+	return 0
+}
+
+// SeedRequest is from a leader. It makes a voter send a learner's first snapshot beside a slow source, or stop sending it.
+type SeedRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LearnerId  uint64                 `protobuf:"varint,1,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	LeaderTerm uint64                 `protobuf:"varint,2,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	// The voter declines unless it has applied this index, after which the leader keeps its log.
+	MinIndex      uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	Cancel        bool   `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedRequest) Reset() {
+	*x = SeedRequest{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedRequest) ProtoMessage() {}
+
+func (x *SeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
+func (*SeedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SeedRequest) GetLearnerId() uint64 {
+	if x != nil {
+		return x.LearnerId
+	}
+	return 0
+}
+
+func (x *SeedRequest) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
+func (x *SeedRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *SeedRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type SnapshotFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3471,7 +3567,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3579,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[35]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3592,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -3525,7 +3621,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3633,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[36]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3646,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -3584,7 +3680,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3692,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[37]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3705,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -3642,7 +3738,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3750,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[38]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3763,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -3745,7 +3841,7 @@ type TxnCommit struct {
 
 func (x *TxnCommit) Reset() {
 	*x = TxnCommit{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[39]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3853,7 @@ func (x *TxnCommit) String() string {
 func (*TxnCommit) ProtoMessage() {}
 
 func (x *TxnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[39]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3866,7 @@ func (x *TxnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommit.ProtoReflect.Descriptor instead.
 func (*TxnCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TxnCommit) GetIdHigh() uint64 {
@@ -3859,7 +3955,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xcf\a\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\x91\b\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -3870,7 +3966,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
 	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\x12<\n" +
 	"\vseed_report\x18\x0f \x01(\v2\x1b.splitkv.peer.v1.SeedReportR\n" +
-	"seedReport\x12)\n" +
+	"seedReport\x12@\n" +
+	"\fseed_request\x18\xb6\x02 \x01(\v2\x1c.splitkv.peer.v1.SeedRequestR\vseedRequest\x12)\n" +
 	"\x04wake\x18\f \x01(\v2\x15.splitkv.peer.v1.WakeR\x04wake\x12<\n" +
 	"\vcommit_hint\x18\x10 \x01(\v2\x1b.splitkv.peer.v1.CommitHintR\n" +
 	"commitHint\x12I\n" +
@@ -4082,7 +4179,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\x8d\x04\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xbc\x04\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -4097,7 +4194,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12accepts_pull_count\x18\\ \x01(\bR\x10acceptsPullCount\x12\x1d\n" +
 	"\n" +
 	"pull_count\x18] \x01(\x04R\tpullCount\x12#\n" +
-	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\"\x9e\x03\n" +
+	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\x12-\n" +
+	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicros\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -4111,7 +4209,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eobsolete_names\x18\t \x03(\tR\robsoleteNames\x12'\n" +
 	"\x0festimated_bytes\x18\x0f \x01(\x04R\x0eestimatedBytes\x12\x1f\n" +
 	"\vtable_bytes\x18Z \x01(\x04R\n" +
-	"tableBytes\"\xa5\x01\n" +
+	"tableBytes\"\xd4\x01\n" +
 	"\n" +
 	"SeedReport\x12\x1d\n" +
 	"\n" +
@@ -4121,7 +4219,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12\x1b\n" +
 	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12\x1b\n" +
-	"\tmin_index\x18\x05 \x01(\x04R\bminIndex\"6\n" +
+	"\tmin_index\x18\x05 \x01(\x04R\bminIndex\x12-\n" +
+	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicros\"\x82\x01\n" +
+	"\vSeedRequest\x12\x1d\n" +
+	"\n" +
+	"learner_id\x18\x01 \x01(\x04R\tlearnerId\x12\x1f\n" +
+	"\vleader_term\x18\x02 \x01(\x04R\n" +
+	"leaderTerm\x12\x1b\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x16\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\"6\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"U\n" +
@@ -4175,7 +4281,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(SnapshotPace)(0),             // 0: splitkv.peer.v1.SnapshotPace
 	(Absence_Reason)(0),           // 1: splitkv.peer.v1.Absence.Reason
@@ -4215,23 +4321,24 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*SnapshotMessage)(nil),       // 35: splitkv.peer.v1.SnapshotMessage
 	(*SnapshotOffer)(nil),         // 36: splitkv.peer.v1.SnapshotOffer
 	(*SeedReport)(nil),            // 37: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 38: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 39: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 40: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 41: splitkv.peer.v1.CaptureMessage
-	(*TxnCommit)(nil),             // 42: splitkv.peer.v1.TxnCommit
-	(*v1.Split)(nil),              // 43: splitkv.v1.Split
-	(*WatchQuery)(nil),            // 44: splitkv.peer.v1.WatchQuery
-	(*WatchReply)(nil),            // 45: splitkv.peer.v1.WatchReply
-	(*v1.SplitProgress)(nil),      // 46: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 47: splitkv.v1.Shard
-	(*v1.Response)(nil),           // 48: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 49: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 50: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 51: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 52: splitkv.v1.SplitShardResponse
-	(*v1.GetNodeResponse)(nil),    // 53: splitkv.v1.GetNodeResponse
-	(*v1.TxnCommitTime)(nil),      // 54: splitkv.v1.TxnCommitTime
+	(*SeedRequest)(nil),           // 38: splitkv.peer.v1.SeedRequest
+	(*SnapshotFile)(nil),          // 39: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 40: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 41: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 42: splitkv.peer.v1.CaptureMessage
+	(*TxnCommit)(nil),             // 43: splitkv.peer.v1.TxnCommit
+	(*v1.Split)(nil),              // 44: splitkv.v1.Split
+	(*WatchQuery)(nil),            // 45: splitkv.peer.v1.WatchQuery
+	(*WatchReply)(nil),            // 46: splitkv.peer.v1.WatchReply
+	(*v1.SplitProgress)(nil),      // 47: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 48: splitkv.v1.Shard
+	(*v1.Response)(nil),           // 49: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 50: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 51: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 52: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 53: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 54: splitkv.v1.GetNodeResponse
+	(*v1.TxnCommitTime)(nil),      // 55: splitkv.v1.TxnCommitTime
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	6,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -4240,14 +4347,14 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	24, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
 	21, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
 	21, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	41, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	42, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
 	4,  // 7: splitkv.peer.v1.Message.fragment:type_name -> splitkv.peer.v1.Fragment
 	5,  // 8: splitkv.peer.v1.Message.fragment_reply:type_name -> splitkv.peer.v1.FragmentReply
-	43, // 9: splitkv.peer.v1.Message.merge:type_name -> splitkv.v1.Split
+	44, // 9: splitkv.peer.v1.Message.merge:type_name -> splitkv.v1.Split
 	27, // 10: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
 	28, // 11: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	44, // 12: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
-	45, // 13: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
+	45, // 12: splitkv.peer.v1.Message.watch_query:type_name -> splitkv.peer.v1.WatchQuery
+	46, // 13: splitkv.peer.v1.Message.watch_reply:type_name -> splitkv.peer.v1.WatchReply
 	35, // 14: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	3,  // 15: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
 	15, // 16: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
@@ -4256,51 +4363,52 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	20, // 19: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
 	23, // 20: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
 	37, // 21: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	22, // 22: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	14, // 23: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	12, // 24: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
-	13, // 25: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
-	11, // 26: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
-	10, // 27: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
-	9,  // 28: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
-	17, // 29: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	16, // 30: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
-	46, // 31: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	47, // 32: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	47, // 33: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	47, // 34: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	1,  // 35: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	25, // 36: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	26, // 37: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	30, // 38: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	29, // 39: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	48, // 40: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	34, // 41: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	29, // 42: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	32, // 43: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	49, // 44: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	33, // 45: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	50, // 46: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	31, // 47: splitkv.peer.v1.Command.merge:type_name -> splitkv.peer.v1.Merge
-	51, // 48: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	52, // 49: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	53, // 50: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
-	36, // 51: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	39, // 52: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	39, // 53: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	40, // 54: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	0,  // 55: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
-	47, // 56: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	38, // 57: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	2,  // 58: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	51, // 59: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	42, // 60: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
-	54, // 61: splitkv.peer.v1.TxnCommit.time:type_name -> splitkv.v1.TxnCommitTime
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	38, // 22: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
+	22, // 23: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	14, // 24: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	12, // 25: splitkv.peer.v1.ReplicaMessage.read_index_query:type_name -> splitkv.peer.v1.ReadIndexQuery
+	13, // 26: splitkv.peer.v1.ReplicaMessage.read_index_reply:type_name -> splitkv.peer.v1.ReadIndexReply
+	11, // 27: splitkv.peer.v1.ReplicaMessage.watch_renewal:type_name -> splitkv.peer.v1.WatchRenewal
+	10, // 28: splitkv.peer.v1.ReplicaMessage.entry_checksum:type_name -> splitkv.peer.v1.EntryChecksum
+	9,  // 29: splitkv.peer.v1.ReplicaMessage.sweep_report:type_name -> splitkv.peer.v1.SweepReport
+	17, // 30: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	16, // 31: splitkv.peer.v1.Raft.lagging_members:type_name -> splitkv.peer.v1.MemberHold
+	47, // 32: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	48, // 33: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	48, // 34: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	48, // 35: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	1,  // 36: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	25, // 37: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	26, // 38: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	30, // 39: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	29, // 40: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	49, // 41: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	34, // 42: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	29, // 43: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	32, // 44: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	50, // 45: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	33, // 46: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	51, // 47: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	31, // 48: splitkv.peer.v1.Command.merge:type_name -> splitkv.peer.v1.Merge
+	52, // 49: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	53, // 50: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	54, // 51: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	36, // 52: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	40, // 53: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	40, // 54: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	41, // 55: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	0,  // 56: splitkv.peer.v1.SnapshotMessage.pace:type_name -> splitkv.peer.v1.SnapshotPace
+	48, // 57: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	39, // 58: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	2,  // 59: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	52, // 60: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	43, // 61: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
+	55, // 62: splitkv.peer.v1.TxnCommit.time:type_name -> splitkv.v1.TxnCommitTime
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -4327,7 +4435,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -183,6 +183,7 @@ func (m *ReplicaMessage) CloneVT() *ReplicaMessage {
 	r.RecoveryReply = m.RecoveryReply.CloneVT()
 	r.Absence = m.Absence.CloneVT()
 	r.SeedReport = m.SeedReport.CloneVT()
+	r.SeedRequest = m.SeedRequest.CloneVT()
 	r.Wake = m.Wake.CloneVT()
 	r.CommitHint = m.CommitHint.CloneVT()
 	r.ReadIndexQuery = m.ReadIndexQuery.CloneVT()
@@ -974,6 +975,7 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.AcceptsPullCount = m.AcceptsPullCount
 	r.PullCount = m.PullCount
 	r.WrittenCount = m.WrittenCount
+	r.SenderWaitMicros = m.SenderWaitMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1038,6 +1040,7 @@ func (m *SeedReport) CloneVT() *SeedReport {
 	r.TotalBytes = m.TotalBytes
 	r.HasEnded = m.HasEnded
 	r.MinIndex = m.MinIndex
+	r.SenderWaitMicros = m.SenderWaitMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1046,6 +1049,26 @@ func (m *SeedReport) CloneVT() *SeedReport {
 }
 
 func (m *SeedReport) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SeedRequest) CloneVT() *SeedRequest {
+	if m == nil {
+		return (*SeedRequest)(nil)
+	}
+	r := new(SeedRequest)
+	r.LearnerId = m.LearnerId
+	r.LeaderTerm = m.LeaderTerm
+	r.MinIndex = m.MinIndex
+	r.Cancel = m.Cancel
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SeedRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1465,6 +1488,9 @@ func (this *ReplicaMessage) EqualVT(that *ReplicaMessage) bool {
 		return false
 	}
 	if !this.SweepReport.EqualVT(that.SweepReport) {
+		return false
+	}
+	if !this.SeedRequest.EqualVT(that.SeedRequest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2661,6 +2687,9 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 	if this.WrittenCount != that.WrittenCount {
 		return false
 	}
+	if this.SenderWaitMicros != that.SenderWaitMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2765,11 +2794,42 @@ func (this *SeedReport) EqualVT(that *SeedReport) bool {
 	if this.MinIndex != that.MinIndex {
 		return false
 	}
+	if this.SenderWaitMicros != that.SenderWaitMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SeedReport) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SeedReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SeedRequest) EqualVT(that *SeedRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LearnerId != that.LearnerId {
+		return false
+	}
+	if this.LeaderTerm != that.LeaderTerm {
+		return false
+	}
+	if this.MinIndex != that.MinIndex {
+		return false
+	}
+	if this.Cancel != that.Cancel {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SeedRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SeedRequest)
 	if !ok {
 		return false
 	}
@@ -3507,6 +3567,18 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeedRequest != nil {
+		size, err := m.SeedRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.SweepReport != nil {
 		size, err := m.SweepReport.MarshalToSizedBufferVT(dAtA[:i])
@@ -5807,6 +5879,13 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SenderWaitMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderWaitMicros))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.WrittenCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenCount))
 		i--
@@ -6073,6 +6152,13 @@ func (m *SeedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SenderWaitMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderWaitMicros))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
 		i--
@@ -6095,6 +6181,64 @@ func (m *SeedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LearnerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LearnerId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SeedRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SeedRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cancel {
+		i--
+		if m.Cancel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MinIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LeaderTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTerm))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -6713,6 +6857,10 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 	}
 	if m.SweepReport != nil {
 		l = m.SweepReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SeedRequest != nil {
+		l = m.SeedRequest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7618,6 +7766,9 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	if m.WrittenCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenCount))
 	}
+	if m.SenderWaitMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SenderWaitMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7698,6 +7849,31 @@ func (m *SeedReport) SizeVT() (n int) {
 	}
 	if m.MinIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
+	}
+	if m.SenderWaitMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SenderWaitMicros))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SeedRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LearnerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LearnerId))
+	}
+	if m.LeaderTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderTerm))
+	}
+	if m.MinIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
+	}
+	if m.Cancel {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9652,6 +9828,42 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				m.SweepReport = &SweepReport{}
 			}
 			if err := m.SweepReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeedRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SeedRequest == nil {
+				m.SeedRequest = &SeedRequest{}
+			}
+			if err := m.SeedRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14597,6 +14809,25 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderWaitMicros", wireType)
+			}
+			m.SenderWaitMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderWaitMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15058,6 +15289,153 @@ func (m *SeedReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderWaitMicros", wireType)
+			}
+			m.SenderWaitMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderWaitMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SeedRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SeedRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SeedRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LearnerId", wireType)
+			}
+			m.LearnerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LearnerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTerm", wireType)
+			}
+			m.LeaderTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIndex", wireType)
+			}
+			m.MinIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cancel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17654,6 +18032,42 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.SweepReport = &SweepReport{}
 			}
 			if err := m.SweepReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeedRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SeedRequest == nil {
+				m.SeedRequest = &SeedRequest{}
+			}
+			if err := m.SeedRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -22587,6 +23001,25 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderWaitMicros", wireType)
+			}
+			m.SenderWaitMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderWaitMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23052,6 +23485,153 @@ func (m *SeedReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderWaitMicros", wireType)
+			}
+			m.SenderWaitMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderWaitMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SeedRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SeedRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LearnerId", wireType)
+			}
+			m.LearnerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LearnerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTerm", wireType)
+			}
+			m.LeaderTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIndex", wireType)
+			}
+			m.MinIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cancel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

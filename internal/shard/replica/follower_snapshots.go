@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/membership"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
@@ -19,31 +18,29 @@ const (
 
 // followerSnapshot is the leader's knowledge of the snapshots for one member.
 type followerSnapshot struct {
-	// At most one of transfer and seed is set.
-	transfer *snapshot.Transfer
-	seed     *delegatedSnapshot
+	// transfer is the leader's own, at or after transferIndex. createsReplica means that it began while the member was missing.
+	transfer       *snapshot.Transfer
+	transferIndex  ids.Index
+	createsReplica bool
+	// seeds has at most one for each source. Those that have ended stay until all have, because the member may have installed any.
+	seeds []*delegatedSnapshot
+	race  membership.SourceRace
 	// minIndex bounds the last snapshot's index from below. It is zero once the member has caught up.
 	minIndex ids.Index
 	// nextTime is zero until a snapshot has ended.
 	nextTime time.Duration
 }
 
-// delegatedSnapshot is a snapshot that the seeder of a learner's source sends.
-type delegatedSnapshot struct {
-	report     *peerpb.SeedReport
-	reportTime time.Duration
-}
+func (s *followerSnapshot) isRunning() bool { return s.transfer != nil || s.hasRunningSeed() }
 
-func (s *followerSnapshot) isRunning() bool { return s.transfer != nil || s.seed != nil }
-
+// getProgress describes the snapshot that is furthest ahead.
 func (s *followerSnapshot) getProgress() (byteCount, totalBytes uint64) {
-	switch {
-	case s.transfer != nil:
-		return s.transfer.GetProgress()
-	case s.seed != nil:
-		return s.seed.report.GetByteCount(), s.seed.report.GetTotalBytes()
+	for _, attempt := range s.listAttempts(0) {
+		if attempt.ByteCount >= byteCount {
+			byteCount, totalBytes = attempt.ByteCount, attempt.TotalBytes
+		}
 	}
-	return 0, 0
+	return byteCount, totalBytes
 }
 
 // observeMissing handles a node's answer that the member does not run there.
@@ -76,16 +73,24 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		}
 		return false
 	}
-	f.snapshotTargets = append(f.snapshotTargets, id)
-	state.minIndex = r.applied.Entry.Index
+	f.addSnapshotTarget(id)
+	state.minIndex, state.transferIndex, state.createsReplica = r.applied.Entry.Index, r.applied.Entry.Index, !f.get(id).hasResponded
 	state.transfer = r.sendSnapshot(member, l.term, func(err error) {
 		index := state.transfer.GetIndex()
-		if err != nil {
-			index = 0
+		if state.transfer = nil; err == nil {
+			f.cancelSeeds(id)
+			f.endSnapshot(id, index)
+		} else if !state.isRunning() {
+			f.endSnapshot(id, 0)
 		}
-		f.endSnapshot(id, index)
 	})
 	return true
+}
+
+func (f *followers) addSnapshotTarget(id ids.ReplicaID) {
+	if !slices.Contains(f.snapshotTargets, id) {
+		f.snapshotTargets = append(f.snapshotTargets, id)
+	}
 }
 
 // isSnapshotPending reports whether member is a learner whose snapshot this leader sends, or has yet to send.
@@ -95,57 +100,44 @@ func (f *followers) isSnapshotPending(member *pb.Replica) bool {
 		return false
 	}
 	state := f.get(member.ReplicaID())
-	isDelegated := state.snapshot.seed != nil && state.snapshot.seed.report != nil
+	isDelegated := slices.ContainsFunc(state.snapshot.seeds, func(seed *delegatedSnapshot) bool { return seed.report != nil && !seed.hasEnded })
 	return state.snapshot.transfer != nil || !state.hasResponded && !isDelegated
 }
 
-// endSnapshot takes the index that the member is known to have installed, or zero.
+// endSnapshot follows the end of every snapshot for the member. It takes the index that the member is known to have installed, or zero.
 func (f *followers) endSnapshot(id ids.ReplicaID, index ids.Index) {
 	l, state := f.leader, &f.get(id).snapshot
-	state.transfer, state.seed, state.nextTime = nil, nil, l.shared.Runtime.Elapsed()+snapshotBackoff
+	*state = followerSnapshot{minIndex: state.minIndex, nextTime: l.shared.Runtime.Elapsed() + snapshotBackoff}
 	f.snapshotTargets = slices.DeleteFunc(f.snapshotTargets, func(target ids.ReplicaID) bool { return target == id })
 	if !l.closed {
 		l.group.raft.ReportSnapshot(id, index)
 	}
 }
 
-// expectSeeds takes each learner's first snapshot of this term to be running on its source.
-func (f *followers) expectSeeds() {
-	l := f.leader
-	for _, member := range l.replica.applied.Shard.Replicas {
-		if member.SourceReplicaId == 0 {
-			continue
-		}
-		if state := &f.get(member.ReplicaID()).snapshot; !state.isRunning() && state.nextTime == 0 {
-			first, _ := l.group.log.FirstIndex()
-			state.minIndex, state.seed = ids.Index(first-1), &delegatedSnapshot{reportTime: l.shared.Runtime.Elapsed()}
-			f.snapshotTargets = append(f.snapshotTargets, member.ReplicaID())
-		}
-	}
-}
-
-// receiveSeedReport leaves it to the learner's own responses to say what it has installed.
-func (f *followers) receiveSeedReport(report *peerpb.SeedReport) {
-	id := ids.ReplicaID(report.LearnerId)
-	if state := &f.get(id).snapshot; state.seed != nil {
-		state.minIndex, state.seed = ids.Index(report.MinIndex), &delegatedSnapshot{report, f.leader.now}
-		if report.HasEnded {
-			f.endSnapshot(id, 0)
-		}
-	}
-}
-
-// tickSnapshots ends those of removed members, and those whose source is silent.
+// tickSnapshots ends those that are of no more use, and those whose source is silent. It races the slow ones.
 func (f *followers) tickSnapshots() {
 	l := f.leader
 	f.expectSeeds()
 	l.group.log.SetPinned(l.replica.applied.Shard.IsMoving()) // A learner needs the entries that follow its snapshot.
 	for _, id := range slices.Clone(f.snapshotTargets) {
-		state, isMember := &f.get(id).snapshot, l.replica.applied.Shard.FindReplica(id) != nil
-		if state.seed == nil && !isMember {
-			state.transfer.Cancel()
-		} else if state.seed != nil && (!isMember || l.now-state.seed.reportTime > seedTimeout) {
+		state, member := &f.get(id).snapshot, l.replica.applied.Shard.FindReplica(id)
+		hasStore := f.get(id).hasResponded
+		if member == nil || hasStore {
+			f.cancelSeeds(id)
+		}
+		if state.transfer != nil {
+			byteCount, totalBytes := state.transfer.GetProgress()
+			if hasLostRace := state.createsReplica && hasStore && len(state.seeds) > 0 && byteCount < totalBytes; member == nil || hasLostRace {
+				state.transfer.Cancel()
+			}
+		}
+		for _, seed := range state.seeds {
+			seed.hasEnded = seed.hasEnded || l.now-seed.reportTime > seedTimeout
+		}
+		if !state.isRunning() {
 			f.endSnapshot(id, 0)
+		} else if member.GetRole() == pb.Replica_ROLE_LEARNER && !hasStore {
+			f.advanceRace(member)
 		}
 	}
 }
@@ -154,7 +146,7 @@ func (f *followers) tickSnapshots() {
 func (f *followers) isSendingSnapshot() bool {
 	return slices.ContainsFunc(f.snapshotTargets, func(id ids.ReplicaID) bool {
 		state := &f.get(id).snapshot
-		return state.seed != nil || state.transfer.GetIndex() != 0
+		return state.hasRunningSeed() || state.transfer != nil && state.transfer.GetIndex() != 0
 	})
 }
 

@@ -201,7 +201,9 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		case message.SplitReport != nil:
 			r.reporter.receive(sender, message.SplitReport)
 		case message.SeedReport != nil && r.leader != nil:
-			r.leader.followers.receiveSeedReport(message.SeedReport)
+			r.leader.followers.receiveSeedReport(sender, message.SeedReport)
+		case message.SeedRequest != nil && sender == r.group.leaderID:
+			r.seeder.receiveRequest(message.SeedRequest)
 		case message.RecoveryQuery != nil:
 			r.recovery.answerQuery(sender, message.RecoveryQuery)
 		case message.RecoveryReply != nil:

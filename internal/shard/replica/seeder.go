@@ -19,9 +19,10 @@ const (
 )
 
 // seeder gives a store to a member that has none. Applied state is committed, so
-// any member may send it, and no change of leader interrupts that. It does so in two cases:
+// any member may send it, and no change of leader interrupts that. It does so in three cases:
 //
 //   - The descriptor names the replica as a learner's source.
+//   - The leader asks it to race a slow source; see membership.SourceRace.
 //   - The shard has no leader. Only a replica with a store votes, so a shard with one
 //     voter that missed its creation and one that lost its store would never elect one.
 type seeder struct {
@@ -29,7 +30,7 @@ type seeder struct {
 	// leaderlessTicks counts from the last leader or the last voterTransfer.
 	leaderlessTicks int
 	voterTransfer   *snapshot.Transfer
-	// seeds holds the one attempt for each learner, until that is no longer a learner.
+	// seeds holds the last attempt for each learner, until that is no longer a learner.
 	seeds []*seed
 }
 
@@ -57,10 +58,38 @@ func (s *seeder) tick() {
 		return isObsolete
 	})
 	for _, member := range r.applied.Shard.Replicas {
-		if ids.ReplicaID(member.SourceReplicaId) == r.id &&
-			!slices.ContainsFunc(s.seeds, func(next *seed) bool { return next.learnerID == member.ReplicaID() }) {
+		if ids.ReplicaID(member.SourceReplicaId) == r.id && s.findSeed(member.ReplicaID()) == nil && s.canSeed() {
 			s.startSeed(member)
 		}
+	}
+}
+
+func (s *seeder) findSeed(learnerID ids.ReplicaID) *seed {
+	if index := slices.IndexFunc(s.seeds, func(next *seed) bool { return next.learnerID == learnerID }); index >= 0 {
+		return s.seeds[index]
+	}
+	return nil
+}
+
+// canSeed excludes a replica that may be an old copy, or has found damage. The leader then finds another source.
+func (s *seeder) canSeed() bool {
+	return !s.replica.recovery.isActive() && s.replica.GetStoreFailure() == nil
+}
+
+// receiveRequest takes a request of the present leader. It declines by starting nothing.
+func (s *seeder) receiveRequest(request *peerpb.SeedRequest) {
+	r, learnerID := s.replica, ids.ReplicaID(request.LearnerId)
+	learner, previous := r.applied.Shard.FindReplica(learnerID), s.findSeed(learnerID)
+	switch {
+	case ids.Term(request.LeaderTerm) != r.group.term:
+	case previous != nil && !previous.hasEnded:
+		if request.Cancel {
+			previous.transfer.Cancel()
+		}
+	case !request.Cancel && learner.GetRole() == pb.Replica_ROLE_LEARNER && ids.ReplicaID(learner.ReplacesReplicaId) != r.id &&
+		r.applied.Entry.Index >= ids.Index(request.MinIndex) && s.canSeed():
+		s.seeds = slices.DeleteFunc(s.seeds, func(next *seed) bool { return next == previous })
+		s.startSeed(learner)
 	}
 }
 
@@ -76,9 +105,12 @@ func (s *seeder) startSeed(learner *pb.Replica) {
 func (s *seeder) sendReport(reported *seed) {
 	r := s.replica
 	reported.nextReportTime = r.shared.Runtime.Elapsed() + seedReportInterval
-	report := &peerpb.SeedReport{LearnerId: uint64(reported.learnerID), MinIndex: uint64(reported.minIndex), HasEnded: reported.hasEnded}
+	report := &peerpb.SeedReport{
+		LearnerId: uint64(reported.learnerID), MinIndex: uint64(reported.minIndex), HasEnded: reported.hasEnded,
+		SenderWaitMicros: reported.transfer.GetSenderWait().Microseconds(),
+	}
 	if report.ByteCount, report.TotalBytes = reported.transfer.GetProgress(); r.leader != nil {
-		r.leader.followers.receiveSeedReport(report)
+		r.leader.followers.receiveSeedReport(r.id, report)
 	} else if r.group.leaderID != 0 {
 		r.group.send(r.group.leaderID, &peerpb.ReplicaMessage{SeedReport: report})
 	}

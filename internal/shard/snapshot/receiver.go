@@ -74,7 +74,9 @@ func (r *receiver) repeat() {
 	r.pacer.update(r.senderPace, r.manager.delays.getPace(), float64(r.intervalBytes)/repeatInterval.Seconds())
 	r.intervalBytes, r.intervalStart, r.lastIntervalChunks = 0, r.nextWrite, r.nextWrite-r.intervalStart
 	if r.isAccepted {
-		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true, AcceptsTables: r.acceptsTables})
+		r.send(&peerpb.SnapshotMessage{
+			Accept: true, AcceptsRounds: true, AcceptsTables: r.acceptsTables, SenderWaitMicros: r.GetSenderWait().Microseconds(),
+		})
 	}
 	// Missing chunks may only be queued on a slow link, which copies of all would keep full. So only
 	// the last is pulled again. Connections keep their order, so its arrival proves the loss of the rest.
@@ -83,6 +85,12 @@ func (r *receiver) repeat() {
 			r.repeatPull(missing[len(missing)-1], true)
 		}
 	}
+}
+
+// isAwaitingSender reports whether r would write more at once, if the sender delivered its pulls or offered further files.
+func (r *receiver) isAwaitingSender() bool {
+	awaitsFiles := r.nextWrite == r.getChunkCount() && (r.early == nil || r.offer.IsProvisional)
+	return r.isAccepted && !r.isTimerSet && (r.nextWrite < r.nextPull || awaitsFiles)
 }
 
 // listMissingChunks returns the indexes below end that have not arrived.

@@ -29,7 +29,10 @@ func (s *sender) repeat() {
 	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: s.manager.delays.getPace(), AcceptsPullCount: true})
 }
 
+func (*sender) isAwaitingSender() bool { return false }
+
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
+	s.senderWait.Store(max(s.senderWait.Load(), message.SenderWaitMicros*int64(time.Microsecond)))
 	switch pull := message.Pull; {
 	case message.Accept && !s.isAccepted:
 		s.isAccepted = true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -20,6 +21,7 @@ type Transfer struct {
 	peer    ids.NodeID
 
 	byteCount, totalBytes, index atomic.Uint64
+	senderWait                   atomic.Int64 // a time.Duration
 	// isInTask is set while the queue runs a task, which on a receiver may wait seconds for a saturated disk.
 	isInTask atomic.Bool
 
@@ -29,6 +31,9 @@ type Transfer struct {
 	// firstChunks holds the index of each file's first chunk, then the chunk count.
 	firstChunks     []uint64
 	silentIntervals int
+	// awaitsSender is the end's isAwaitingSender at lastTaskEnd.
+	awaitsSender bool
+	lastTaskEnd  time.Duration
 	// isBusy is set while a step of the stream, a verification or an installation runs off the queue.
 	isBusy     bool
 	isFinished bool
@@ -40,6 +45,7 @@ type end interface {
 	handle(*peerpb.SnapshotMessage) error
 	// repeat sends again whatever may have been lost.
 	repeat()
+	isAwaitingSender() bool
 	cleanUp(result error)
 }
 
@@ -50,6 +56,9 @@ func (t *Transfer) Cancel() { t.post(func() { t.finish(errClosed) }) }
 func (t *Transfer) GetProgress() (byteCount, totalBytes uint64) {
 	return min(t.byteCount.Load(), t.totalBytes.Load()), t.totalBytes.Load()
 }
+
+// GetSenderWait returns for how long the receiver has been held up by the sender or the network, and not by its own disk or pace.
+func (t *Transfer) GetSenderWait() time.Duration { return time.Duration(t.senderWait.Load()) }
 
 // GetIndex returns the log index of the store that is being sent, or zero before the receiver accepts.
 func (t *Transfer) GetIndex() ids.Index { return ids.Index(t.index.Load()) }
@@ -62,7 +71,11 @@ func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {
 		if !t.isFinished {
 			t.isInTask.Store(true)
+			if t.awaitsSender {
+				t.senderWait.Add(int64(t.Runtime.Elapsed() - t.lastTaskEnd))
+			}
 			task()
+			t.awaitsSender, t.lastTaskEnd = t.end.isAwaitingSender(), t.Runtime.Elapsed()
 			t.isInTask.Store(false)
 		}
 	})
