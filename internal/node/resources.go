@@ -34,9 +34,11 @@ func (n *Node) sampleResources() {
 	wasSaturated := n.shared.Host.GetResourceSignals().Saturated != pb.Resource_RESOURCE_UNSPECIFIED
 	n.resources.latest.Store(&resources)
 	n.shared.Engine.SetCoresBusy(resources.HasBusyCores())
+	slowRequestCount, requestCount := n.shared.Latency.CountSlowRequests(snapshot.SlowRequestDuration)
 	n.shared.Snapshots.ObserveForeground(snapshot.Foreground{
 		Delay:          resources.RunQueueDelay + resources.DiskWait + resources.NetworkWait,
 		OperationCount: logStats.SyncDurations.Count + uint64(n.shared.Counters.Reads.Load()),
+		RequestCount:   requestCount, SlowRequestCount: slowRequestCount,
 	})
 	if !wasSaturated && resources.Saturated != pb.Resource_RESOURCE_UNSPECIFIED {
 		n.directory.NotifyChange()

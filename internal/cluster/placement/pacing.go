@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 // A node sends at most moveSlots' worth of snapshots at once, and receives as
@@ -130,6 +132,25 @@ func (p *planner) addSlotUse(use slotUse, sign int) {
 			p.targets.insert(n)
 		}
 	}
+}
+
+// runWithFreedSlots lets the actions of rule ignore the snapshots of uses.
+func (p *planner) runWithFreedSlots(uses []slotUse, rule func()) {
+	for _, use := range uses {
+		p.addSlotUse(use, -1)
+	}
+	rule()
+	for _, use := range uses {
+		p.addSlotUse(use, 1)
+	}
+}
+
+// isDeferrable reports whether action is a move that adds no capacity, and whose snapshot stays well
+// ahead of the log at its lowest rate. A learner that needs more log than its snapshot holds gets another snapshot.
+func (s *Shard) isDeferrable(action Action) bool {
+	const maxLogShare = 0.25
+	return action.Kind == MoveReplica && action.To != 0 && (s.isRepair(action) || action.Reason == ReasonBalance) && s.ShardID() != ids.SystemShard &&
+		s.Load.GetWriteBytesPerSecond() <= maxLogShare*signals.GetMinDeferrableRate(s.Load.GetDiskBytes())
 }
 
 // getOverdueDuration returns the age from which a move of s is so slow that it uses little of what its slots stand for.

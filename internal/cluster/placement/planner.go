@@ -22,8 +22,8 @@ type planner struct {
 	targets      *targetIndex
 	peers        peerTable
 	actions      []Action
-	// overdueSlots are those of the overdue moves that repair nothing.
-	overdueSlots []slotUse
+	// Repair may also use overdueSlots, those of the overdue moves that repair nothing, and relief deferrableSlots.
+	overdueSlots, deferrableSlots []slotUse
 }
 
 type node struct {
@@ -70,7 +70,7 @@ func decide(cluster *Cluster, commandLimit int) []Action {
 	if !p.frozen {
 		// Relief is what ends a delay, so it does not yield to one.
 		p.setSlotLimits(true)
-		p.relieve()
+		p.runWithFreedSlots(p.deferrableSlots, p.relieve)
 		p.setSlotLimits(false)
 		p.freeDiskSpace()
 		p.mergeColdShards(cluster)
@@ -197,6 +197,7 @@ func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool
 func (p *planner) hasBudget() bool { return p.unpaced || len(p.actions) < p.commandLimit }
 
 func (p *planner) addAction(s *shard, action Action) {
+	action.IsDeferrable = s.isDeferrable(action)
 	p.actions, s.hasNewAction = append(p.actions, action), true
 	p.project(s, action)
 }
@@ -209,6 +210,9 @@ func (p *planner) project(s *shard, action Action) {
 		use := newSlotUse(s, cmp.Or(p.findNode(action.Source), s.leader), to)
 		if p.addSlotUse(use, 1); s.hasOverdueMove && !s.isRepair(action) {
 			p.overdueSlots = append(p.overdueSlots, use)
+		}
+		if s.FindReplicaOnNode(action.To).GetDeferrable() {
+			p.deferrableSlots = append(p.deferrableSlots, use)
 		}
 	}
 	p.targets.remove(from, to)

@@ -26,15 +26,11 @@ func (p *planner) repair() {
 			zones.add(n.Zone)
 		}
 	}
-	for _, use := range p.overdueSlots {
-		p.addSlotUse(use, -1)
-	}
-	for _, s := range p.listDegradedShards() {
-		p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
-	}
-	for _, use := range p.overdueSlots {
-		p.addSlotUse(use, 1)
-	}
+	p.runWithFreedSlots(p.overdueSlots, func() {
+		for _, s := range p.listDegradedShards() {
+			p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
+		}
+	})
 	for _, s := range p.shards {
 		if !s.busy {
 			p.drain(s)

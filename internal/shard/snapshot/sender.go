@@ -26,7 +26,8 @@ type sender struct {
 
 // repeat also tells a receiver that is paced or installing that the sender is alive.
 func (s *sender) repeat() {
-	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: s.manager.delays.getPace(), AcceptsPullCount: true})
+	delays := &s.manager.delays
+	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), DeferrableBytesPerSecond: delays.deferrableRate.Load(), AcceptsPullCount: true})
 }
 
 func (*sender) isAwaitingSender() bool { return false }

@@ -67,6 +67,11 @@ func (t *Transfer) isUrgent() bool {
 	return t.offer.Shard.FindReplica(ids.ReplicaID(t.offer.ToReplicaId)).GetUrgent()
 }
 
+// isDeferrable excludes a leader's own snapshot. That follows a first one, which the log may have outrun.
+func (t *Transfer) isDeferrable() bool {
+	return t.offer.LeaderTerm == 0 && t.offer.Shard.FindReplica(ids.ReplicaID(t.offer.ToReplicaId)).GetDeferrable()
+}
+
 func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {
 		if !t.isFinished {
