@@ -61,7 +61,7 @@ func TestEachVoterSeedsItsReplacementAcrossAChangeOfLeader(t *testing.T) {
 			senders = append(senders, offer.Shard.FindReplica(ids.ReplicaID(offer.FromReplicaId)).NodeID())
 		}
 		s.ElementsMatch([]ids.NodeID{s.leader.ID, s.follower.ID, s.other.ID}, senders)
-	}, withNodeCount(6))
+	}, withNodeCount(6), func(o *Options) { o.InitialVersion = ids.ClusterVersion3 }) // From version 4 on, other voters race a held snapshot.
 }
 
 func TestLearnerWithoutAStoreGetsNoVoteFromAnotherSwap(t *testing.T) {
