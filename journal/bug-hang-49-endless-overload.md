@@ -6,7 +6,7 @@
 
 **Fix.** A shed write extends it only if a queue caused the refusal, in the flow or in the socket, or the flow lacks credit.
 
-**What remains.** During a real overload, distance still counts as queueing, which is LOAD-40.
+**What remains.** During a real overload, a client's distance still counts as queueing. [LOAD-40](bug-load-40-credits-across-zones.md) fixed that between nodes.
 
 **Test.** `TestOnlyQueueExtendsOverload`.
 

@@ -119,6 +119,7 @@ func TestBacklogLeavesHalfOfShortTimeoutForCommit(t *testing.T) {
 		"local behind a backlog":    {Deadline{Timeout: 200 * ms, CreditWait: 25 * ms}, 100 * ms},
 		"long link":                 {Deadline{Timeout: 100 * ms, IsForwarded: true, SenderDelay: GetSenderDelay(2*ms, 98*ms)}, 50 * ms},
 		"forwarded after a backlog": {Deadline{Timeout: 120 * ms, IsForwarded: true, SenderDelay: GetSenderDelay(25*ms, 55*ms)}, 20 * ms},
+		"while credits grow":        {Deadline{Timeout: 120 * ms, IsForwarded: true, IsUncongested: true, SenderDelay: 80 * ms}, 60 * ms},
 		"long timeout":              {Deadline{Timeout: 500 * ms, IsForwarded: true, SenderDelay: GetSenderDelay(450*ms, 50*ms)}, 250 * ms},
 	} {
 		require.Equal(t, test.expectedExpiry, test.deadline.GetExpiry(), name)

@@ -40,6 +40,8 @@ type Deadline struct {
 	SenderDelay time.Duration
 	// IsForwarded says that another node has sent the request.
 	IsForwarded bool
+	// IsUncongested says that the leader's node had no queue at Arrival, so the commit needs no margin for one.
+	IsUncongested bool
 }
 
 // NewDeadline returns the Deadline of a request with the given remaining_ms.
@@ -64,7 +66,7 @@ func (d Deadline) GetExpiry() time.Duration {
 	if d.IsForwarded { // Its response must also pass a gateway that may be saturated.
 		margin = d.Timeout / 2
 	}
-	if d.CreditWait >= standingDelay || d.SenderDelay > 0 { // Fractions of what each earlier wait has left would compound.
+	if !d.IsUncongested && (d.CreditWait >= standingDelay || d.SenderDelay > 0) { // Fractions of what each earlier wait has left would compound.
 		margin = max(margin, min((d.SenderDelay+d.Timeout)/2, maxCommitMargin))
 	}
 	return d.Arrival + min(d.Timeout-margin, maxWait)

@@ -27,3 +27,8 @@ var (
 		RetryDelayMs: RetryDelayMs, Transient: true,
 	}
 )
+
+// IsLateFailure reports whether this node has refused a request because too little of its timeout was left.
+func IsLateFailure(failure *pb.Failure) bool {
+	return failure == ExpiredFailure || failure == TooSlowFailure
+}

@@ -12,11 +12,9 @@
 package credit
 
 import (
-	"cmp"
-	"maps"
 	"math"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -28,14 +26,6 @@ const (
 	reserveCost = 512
 	// The reserve adds about maxReserveDelay at most to the latency of a flow with a backlog.
 	maxReserveDelay = 100 * time.Millisecond
-	// batchingDelay covers the spacing of entries and frames, which exceeds the commit time of a fast disk.
-	batchingDelay = 10 * time.Millisecond
-	// The target latency is at most a request's timeout divided by timeoutDivisor. A saturated
-	// core commits faster with less in flight, and a write that commits too late ends as unknown.
-	timeoutDivisor = 4
-	// A write takes up to serviceRoundCount round trips to the followers without any backlog:
-	// one for the time and one for its entry, and the wait for the previous one of each.
-	serviceRoundCount = 4
 	// maxGrowthFactor bounds a credit's growth in one round trip, as in TCP's slow start.
 	maxGrowthFactor = 2
 	// maxWeight bounds the factor by which the wait at a sender raises its share.
@@ -45,6 +35,8 @@ const (
 	quietDivisor, quietGrowthFactor = 4, 1.5
 	// shareInterval is the period at which the reserve is divided again.
 	shareInterval = 50 * time.Millisecond
+	// A node counts as having a queue for queueMemory after a latency above its target.
+	queueMemory = 500 * time.Millisecond
 )
 
 // Source identifies the flows that get one share of the reserve.
@@ -53,36 +45,19 @@ type Source struct {
 	Shard  ids.ShardID
 }
 
-// Sample describes requests of one flow that are being answered.
-type Sample struct {
-	Source Source
-	// InFlightCost is what the flow had in flight when it sent them.
-	InFlightCost int
-	// ServedShare is the fraction of them that was not refused.
-	ServedShare float64
-	// Transit is the round trip to the sender, and Residence the time since their arrival.
-	Transit, Residence time.Duration
-	// RoundDuration is how long the shard's majority takes to commit an entry or to confirm a read.
-	RoundDuration time.Duration
-	// SenderWait is how long they had waited for credit, and Timeout what was then left of theirs, or zero.
-	SenderWait, Timeout time.Duration
-}
-
-// getTargetLatency returns the latency of requests that wait in no queue.
-func (s *Sample) getTargetLatency() time.Duration {
-	latency := s.Transit*3/2 + serviceRoundCount*s.RoundDuration + batchingDelay
-	return min(latency, cmp.Or(s.Timeout/timeoutDivisor, latency))
-}
-
 // Budget grants the credits of one node. It is safe for concurrent use, and its zero value is ready.
 type Budget struct {
+	// queueEnd holds a time.Duration.
+	queueEnd atomic.Int64
+
 	mutex sync.Mutex
 	// demands has the maxima of each source since the last division.
 	demands   map[Source]demand
 	shareCost int
-	// shardCosts has the decaying maximum of what each shard has in flight, of which busiestCost is the highest.
-	shardCosts  map[ids.ShardID]int
-	busiestCost int
+	// shardCosts has the decaying maximum of what each shard has in flight. busiestCost is the highest, and totalCost the sum.
+	shardCosts             map[ids.ShardID]int
+	busiestCost, totalCost int
+	minTransits            map[ids.NodeID]*signals.RecentMinimum
 	// meanWait weights each source's wait by itself, so that those without a backlog do not count.
 	meanWait, divisionTime time.Duration
 }
@@ -94,20 +69,25 @@ type demand struct {
 
 // GrantCredit returns the credit of the sample's flow, which is positive.
 func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
-	// By Little's law, the flow's rate is InFlightCost/latency.
-	latency := max(sample.Transit+sample.Residence, time.Microsecond)
-	factor := sample.ServedShare * min(float64(sample.getTargetLatency())/float64(latency), maxGrowthFactor)
-
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.demands == nil {
-		b.demands, b.shareCost = map[Source]demand{}, reserveCost
+		b.demands, b.shareCost, b.minTransits = map[Source]demand{}, reserveCost, map[ids.NodeID]*signals.RecentMinimum{}
 	}
 	previous := b.demands[sample.Source]
 	b.demands[sample.Source] = demand{max(previous.cost, sample.InFlightCost, 1), max(previous.wait, sample.SenderWait)}
 	if now-b.divisionTime >= shareInterval {
 		b.updateShardCosts(now - b.divisionTime)
 		b.divideReserve(now)
+	}
+	// By Little's law, the flow's rate is InFlightCost/latency.
+	latency := sample.getLatency()
+	targetLatency := sample.getTargetLatency(b.updateMinTransit(&sample, now), max(b.totalCost, sample.InFlightCost, 1))
+	factor := sample.ServedShare * min(float64(targetLatency)/float64(latency), maxGrowthFactor)
+	if latency > targetLatency {
+		b.queueEnd.Store(int64(now + queueMemory))
+	} else if !b.HasQueue(now) { // The requests were late before they arrived. Less credit would make more of them late.
+		factor += sample.LateShare
 	}
 	if quietDivisor*max(b.shardCosts[sample.Source.Shard], sample.InFlightCost) < b.busiestCost {
 		factor = max(factor, sample.ServedShare*quietGrowthFactor)
@@ -126,6 +106,22 @@ func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	return cost
 }
 
+// HasQueue reports whether requests have lately queued in the node. Otherwise, they wait in their senders only while credits grow.
+func (b *Budget) HasQueue(now time.Duration) bool { return int64(now) < b.queueEnd.Load() }
+
+// updateMinTransit returns the recent minimum for the sample's sender. A Transit of zero was not measured.
+func (b *Budget) updateMinTransit(sample *Sample, now time.Duration) time.Duration {
+	if sample.Transit == 0 {
+		return 0
+	}
+	minimum := b.minTransits[sample.Source.Sender]
+	if minimum == nil {
+		minimum = &signals.RecentMinimum{}
+		b.minTransits[sample.Source.Sender] = minimum
+	}
+	return minimum.AddSample(sample.Transit, now)
+}
+
 // updateShardCosts remembers a shard for several round trips, because an interval may see few of its replies.
 func (b *Budget) updateShardCosts(age time.Duration) {
 	costs := make(map[ids.ShardID]int, len(b.shardCosts))
@@ -137,7 +133,10 @@ func (b *Budget) updateShardCosts(age time.Duration) {
 			costs[shard] = decayed
 		}
 	}
-	b.shardCosts, b.busiestCost = costs, slices.Max(slices.Collect(maps.Values(costs)))
+	b.shardCosts, b.busiestCost, b.totalCost = costs, 0, 0
+	for _, cost := range costs {
+		b.busiestCost, b.totalCost = max(b.busiestCost, cost), b.totalCost+cost
+	}
 }
 
 // divideReserve takes one step towards max-min fairness: what light sources do not use goes to the others.

@@ -27,8 +27,8 @@ func runBackloggedFlows(credits []int, costPerSecond float64, roundDuration time
 		for index, cost := range credits {
 			now += latency / time.Duration(len(credits))
 			credits[index] = budget.GrantCredit(Sample{
-				Source: Source{Sender: ids.NodeID(index)}, InFlightCost: cost, ServedShare: 1, Residence: latency, RoundDuration: roundDuration,
-				SenderWait: time.Second,
+				Source: Source{Sender: ids.NodeID(index)}, InFlightCost: cost, ServedShare: 1, Residence: latency,
+				Service: Service{RoundDuration: roundDuration}, SenderWait: time.Second,
 			}, now)
 		}
 	}
@@ -58,7 +58,7 @@ func TestUnequalCreditsConverge(t *testing.T) {
 
 func TestRefusalsEarnNoCredit(t *testing.T) {
 	var budget Budget
-	sample := Sample{InFlightCost: 100_000, Residence: time.Microsecond, RoundDuration: time.Second}
+	sample := Sample{InFlightCost: 100_000, Residence: time.Microsecond, Service: Service{RoundDuration: time.Second}}
 	require.Equal(t, reserveCost, budget.GrantCredit(sample, 0))
 }
 
@@ -75,7 +75,7 @@ func TestSenderWithLongerWaitGetsLargerShare(t *testing.T) {
 }
 
 func TestShortTimeoutLowersCredit(t *testing.T) {
-	sample := Sample{InFlightCost: 6000, ServedShare: 1, Residence: 120 * time.Millisecond, RoundDuration: 30 * time.Millisecond}
+	sample := Sample{InFlightCost: 6000, ServedShare: 1, Residence: 120 * time.Millisecond, Service: Service{RoundDuration: 30 * time.Millisecond}}
 	require.Greater(t, new(Budget).GrantCredit(sample, 0), 6000)
 	sample.Timeout = 240 * time.Millisecond
 	require.Equal(t, 3000+reserveCost, new(Budget).GrantCredit(sample, 0))
@@ -85,7 +85,7 @@ func TestShortTimeoutLowersCredit(t *testing.T) {
 func TestQuietShardKeepsItsRateBesideAnOverloadedOne(t *testing.T) {
 	const latency, senderCount, neededCost = 200 * time.Millisecond, 17, 200
 	var budget Budget
-	sample := Sample{ServedShare: 1, Residence: latency, RoundDuration: 20 * time.Millisecond, SenderWait: time.Second}
+	sample := Sample{ServedShare: 1, Residence: latency, Service: Service{RoundDuration: 20 * time.Millisecond}, SenderWait: time.Second}
 	quietCost := burstCost
 	for now := time.Duration(0); now < 10*latency; now += latency {
 		for sender := range ids.NodeID(senderCount) {
@@ -98,4 +98,13 @@ func TestQuietShardKeepsItsRateBesideAnOverloadedOne(t *testing.T) {
 	require.GreaterOrEqual(t, quietCost, neededCost)
 	sample.InFlightCost = 2000
 	require.Less(t, budget.GrantCredit(sample, 10*latency), 2000, "the shard is no longer quiet")
+}
+
+func TestLateRequestsLowerCreditOnlyBesideAQueue(t *testing.T) {
+	var budget Budget
+	late := Sample{InFlightCost: 3000, LateShare: 1, Residence: time.Millisecond}
+	require.Equal(t, 3000+reserveCost, budget.GrantCredit(late, time.Hour))
+	budget.GrantCredit(Sample{InFlightCost: 3000, ServedShare: 1, Residence: time.Second}, time.Hour)
+	require.Equal(t, reserveCost, budget.GrantCredit(late, time.Hour))
+	require.False(t, budget.HasQueue(time.Hour+queueMemory))
 }

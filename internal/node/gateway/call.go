@@ -32,6 +32,8 @@ type origin struct {
 	mayRelay bool
 	// senderDelay is that of admission.Deadline.
 	senderDelay time.Duration
+	// isUncongested is that of admission.Deadline. Only a forward sets it, since a node's own clients have ample initial credit.
+	isUncongested bool
 }
 
 // call implements replica.Call.
@@ -95,6 +97,7 @@ func (c *call) GetSize() int { return c.size }
 func (c *call) GetDeadline() admission.Deadline {
 	deadline := admission.NewDeadline(c.arrival, c.RemainingMs)
 	deadline.IsForwarded, deadline.CreditWait, deadline.SenderDelay = c.forwarder != 0, c.creditWait, c.senderDelay
+	deadline.IsUncongested = c.isUncongested
 	return deadline
 }
 

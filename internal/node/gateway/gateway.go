@@ -237,6 +237,7 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	senderDelay := admission.GetSenderDelay(time.Duration(message.WaitMs)*time.Millisecond, transit)
 	g.execute(requests, origin{
 		responder: collector, isSystem: message.System, forwarder: from, mayRelay: message.MayRelayRequests, senderDelay: senderDelay,
+		isUncongested: !g.credits.HasQueue(g.Runtime.Elapsed()),
 	}, transit)
 }
 

@@ -84,7 +84,7 @@ func (l *localForward) returnCredit() {
 	f := l.forwarder
 	now := f.gateway.Runtime.Elapsed()
 	l.sample.Residence, l.sample.ServedShare = now-l.time, 1-float64(l.refusalCount.Load())/float64(l.callCount)
-	l.sample.RoundDuration = l.local.GetRoundDuration(l.flow.class.IsWrite())
+	l.sample.Service = l.local.GetService(l.flow.class.IsWrite())
 	grantedCost := f.gateway.credits.GrantCredit(l.sample, now)
 	f.mu.Lock()
 	defer f.mu.Unlock()

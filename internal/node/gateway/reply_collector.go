@@ -41,8 +41,8 @@ type replyCollector struct {
 	lockWaits lockWaits
 	responses []*pb.Response
 	size      int
-	// refusalCount is the number of responses that report an overload.
-	refusalCount int
+	// refusalCount is the number of responses that report an overload. lateCount of those had too little time left.
+	refusalCount, lateCount int
 	// finalCredit is the credit that was granted when remaining reached zero.
 	finalCredit uint32
 	// cancelTimer is set while responses wait.
@@ -60,7 +60,9 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	defer c.mu.Unlock()
 	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
 	if response.Failure.IsShardOverload() {
-		c.refusalCount++
+		if c.refusalCount++; admission.IsLateFailure(response.Failure) {
+			c.lateCount++
+		}
 	}
 	if !c.lockWaits.isWaiting(response.Id) {
 		c.remaining--
@@ -95,7 +97,7 @@ func (c *replyCollector) flushLocked() {
 		}
 		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses, Credit: grantedCost, WaitingIds: waitingIDs})
 	}
-	c.responses, c.size, c.refusalCount, c.cancelTimer = nil, 0, 0, nil
+	c.responses, c.size, c.refusalCount, c.lateCount, c.cancelTimer = nil, 0, 0, 0, nil
 }
 
 // prepareGrant takes a forward with credit, and reports its sender's backlog to the shard.
@@ -118,7 +120,7 @@ func (c *replyCollector) grantCredit(requestCount int) uint32 {
 	}
 	now := c.gateway.Runtime.Elapsed()
 	c.sample.Residence, c.sample.ServedShare = now-c.arrival, 1-float64(c.refusalCount)/float64(requestCount)
-	c.sample.RoundDuration = c.local.GetRoundDuration(c.isWrite)
+	c.sample.Service, c.sample.LateShare = c.local.GetService(c.isWrite), float64(c.lateCount)/float64(requestCount)
 	return uint32(c.gateway.credits.GrantCredit(c.sample, now))
 }
 

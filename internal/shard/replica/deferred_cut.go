@@ -43,7 +43,7 @@ func (c *splitCoordinator) canDeferCut() bool {
 	applied, isFirstCall := &l.replica.applied, c.deferral.splitID != l.replica.applied.Split.Id
 	if isFirstCall {
 		c.deferral = cutDeferral{splitID: applied.Split.Id}
-		if benefitsFromDeferredCut(l.load.load, l.replica.flowSignals.isCoreSaturated.Load()) {
+		if benefitsFromDeferredCut(l.load.load, l.replica.flowSignals.isCoreSaturated()) {
 			c.deferral.endTime = l.now + maxCutDeferral
 		}
 	}

@@ -3,39 +3,75 @@ package replica
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/finchline/splitkv/internal/flow/credit"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
-// On saturated cores, a round takes longer the more is in flight, so credits would raise
-// themselves without end. If the cap leaves the cores idle, it lapses with the next sample.
-const maxSaturatedRoundDuration = 20 * time.Millisecond
+// A step that no request has taken for stepMemory is not part of the service.
+const stepMemory = time.Second
 
 // flowSignals is what a leader and its node's gateway tell each other about credits.
 type flowSignals struct {
-	commitDuration, readRoundDuration smoothedDuration
-	withheldCount                     atomic.Int64
-	isCoreSaturated, isUnavailable    atomic.Bool
+	commit, timeConfirmation, fetch, readRound stepDuration
+	withheldCount                              atomic.Int64
+	// saturatedMillicores is credit.Service.SaturatedCoreCount in thousandths.
+	saturatedMillicores atomic.Int64
+	isUnavailable       atomic.Bool
 }
 
-// smoothedDuration is an exponentially weighted mean with one writer.
-type smoothedDuration struct{ nanoseconds atomic.Int64 }
+// stepDuration has the exponentially weighted mean and the recent minimum of one step of requests. It has one writer.
+type stepDuration struct {
+	meanNanoseconds, minNanoseconds atomic.Int64
+	recentMinimum                   signals.RecentMinimum
+	sampleTime                      time.Duration
+}
 
-func (d *smoothedDuration) addSample(sample time.Duration) {
-	if mean := time.Duration(d.nanoseconds.Load()); mean != 0 {
+func (d *stepDuration) addSample(sample, now time.Duration) {
+	d.minNanoseconds.Store(int64(d.recentMinimum.AddSample(sample, now)))
+	if mean := d.getMean(); mean != 0 {
 		sample = mean + (sample-mean)/8
 	}
-	d.nanoseconds.Store(int64(sample))
+	d.meanNanoseconds.Store(int64(sample))
+	d.sampleTime = now
 }
 
-// GetRoundDuration returns how long the replica, as the leader, has lately taken to commit an entry or to confirm reads.
-func (r *Replica) GetRoundDuration(isWrite bool) time.Duration {
-	duration := time.Duration(r.flowSignals.readRoundDuration.nanoseconds.Load())
-	if isWrite {
-		duration = time.Duration(r.flowSignals.commitDuration.nanoseconds.Load())
+func (d *stepDuration) getMean() time.Duration { return time.Duration(d.meanNanoseconds.Load()) }
+
+func (d *stepDuration) getMin() time.Duration { return time.Duration(d.minNanoseconds.Load()) }
+
+func (s *flowSignals) recordCommit(commitDuration, fetchDuration, now time.Duration) {
+	s.commit.addSample(commitDuration, now)
+	s.fetch.addSample(fetchDuration, now)
+	if confirmation := &s.timeConfirmation; now-confirmation.sampleTime > stepMemory+commitDuration+fetchDuration {
+		confirmation.meanNanoseconds.Store(0)
+		confirmation.minNanoseconds.Store(0)
 	}
-	if r.flowSignals.isCoreSaturated.Load() {
-		return min(duration, maxSaturatedRoundDuration)
+}
+
+// recordResources takes the node's last reading. coreCount is the number of its cores.
+func (s *flowSignals) recordResources(resources signals.Resources, coreCount float64) {
+	var millicores int64
+	if resources.HasNoIdleCore() {
+		millicores = max(int64(1000*coreCount*resources.CPUUtilization), 1)
 	}
-	return duration
+	s.saturatedMillicores.Store(millicores)
+}
+
+func (s *flowSignals) isCoreSaturated() bool { return s.saturatedMillicores.Load() > 0 }
+
+// GetService returns how the replica, as the leader, has lately served writes or reads.
+func (r *Replica) GetService(isWrite bool) credit.Service {
+	s := &r.flowSignals
+	service := credit.Service{SaturatedCoreCount: float64(s.saturatedMillicores.Load()) / 1000}
+	if !isWrite {
+		service.RoundDuration, service.MinDuration = s.readRound.getMean(), s.readRound.getMin()
+		return service
+	}
+	commitDuration := s.commit.getMean()
+	service.RoundDuration = max(commitDuration, (commitDuration+s.timeConfirmation.getMean())/2)
+	service.MinDuration, service.FetchDuration = s.commit.getMin()+s.timeConfirmation.getMin(), s.fetch.getMean()
+	return service
 }
 
 // IsUnavailable reports whether the replica was a stalled or isolated leader at its last tick.

@@ -195,7 +195,7 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	if view := l.replica.View(); m.load.Saturated && !wasSaturated {
 		l.shared.Host.NotifyChange(view, view)
 	}
-	l.replica.flowSignals.isCoreSaturated.Store(resources.HasNoIdleCore())
+	l.replica.flowSignals.recordResources(resources, l.shared.Budget.Limits.CoreCount)
 	l.writes.SetDiskContended(l.shared.IsDiskContended())
 }
 

@@ -45,7 +45,7 @@ func (p *readPipeline) advanceRounds() {
 	}
 	p.updateQueues()
 	for round := p.PopApplied(applied.Entry.Index); round != nil; round = p.PopApplied(applied.Entry.Index) {
-		l.replica.flowSignals.readRoundDuration.addSample(l.now - round.Start)
+		l.replica.flowSignals.readRound.addSample(l.now-round.Start, l.now)
 		recordRoundWait(round, l.now)
 		for _, call := range round.Calls {
 			if failure := p.pushConfirmed(call); failure != nil {
