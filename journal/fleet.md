@@ -163,3 +163,11 @@ They do not. With shards of 96 MiB, 115 s of load and the zone lost after 50 s:
 | | extended | 0; 37,115 | 5.0 s | 1.40 |
 
 So they stay. The two fleets differ more than the two builds do. No request failed on the one whose hosts took at most 0.7 cores from any node.
+
+## Where the time goes, before the work on speed
+
+The question: in the main job at dfe8f7e1, for what do requests wait while cores are idle, and why are the last moves last? Only the fleet has that load, a real network and hosts that take cores. Two fleets run side by side, of which the second has a competing process on one of the sale's voters. [Where the time goes](where-the-time-goes.md) has the answer.
+
+## Restarts, a large shard and 300,000/s
+
+The questions: does a rolling restart by the manual fail requests at 60,000 writes/s, on the fleet and on three nodes, and where does a stop spend 9 s? What limits a surge on a shard larger than memory, and one of 300,000/s? Why do threads wait for a core on machines with idle time? Two fleets run these in series, beside three more nodes. The machines have 24 GiB of free disk, so the large shard has 14 GiB, not 25 GB.

@@ -15,6 +15,8 @@ usage="usage: NODES=HOST:PORT,... START_TIME=UNIX_SECONDS $0 node INDEX | operat
 : "${SURGE_AT:=30}" "${DURATION:=300}" "${KILL_LEADER_BY:=120}" "${KILL_ZONE_AT:=210}"
 # With 1, a killed node's machine sends no reset either, as after a power cut. That needs root.
 : "${SILENT_KILL:=0}"
+# From this second on, two busy loops on each core take two thirds of the CPU of one of the first sale's followers. 0 means never.
+: "${COMPETE_AT:=0}"
 read -ra node_arguments <<<"${NODE_ARGUMENTS:-}"
 read -ra driver_arguments <<<"${DRIVER_ARGUMENTS:-}"
 zone_count=3
@@ -61,6 +63,20 @@ get_sale_leader_index() {
 		| $nodes | split(",") | index($address)'
 }
 
+get_sale_follower_index() {
+	"$SPLITKV" shard list --output json --endpoints "$1" | jq --exit-status --arg nodes "$NODES" '.shards[0].route
+		| .leader_node_id as $leader | .addresses[.shard.replicas | map(.node_id != $leader) | index(true)] as $address
+		| $nodes | split(",") | index($address)'
+}
+
+start_competing_processes() {
+	local core
+	for core in $(seq 0 $(($(nproc) - 1))); do
+		taskset --cpu-list "$core" sh -c 'while :; do :; done' &
+		taskset --cpu-list "$core" sh -c 'while :; do :; done' &
+	done
+}
+
 change_blackhole_rules() { ip rule "$1" sport "$2" blackhole && ip rule "$1" dport "$2" blackhole; }
 
 sleep_until() { sleep "$(get_seconds_until "$1")" & wait $!; }
@@ -73,6 +89,13 @@ run_node() {
 	"$SPLITKV" node start --data-dir "$node_directory" --listen "${addresses[index]}" --join "$NODES" \
 		--machine "machine$index" --zone "zone$((index % zone_count))" "${node_arguments[@]}" 2>"$log" &
 	process_id=$!
+	if ((COMPETE_AT > 0)); then
+		sleep_until "$COMPETE_AT"
+		if ((index == $(get_sale_follower_index "${addresses[index]}"))); then
+			echo "node $index shares its cores with competing processes" >&2
+			start_competing_processes
+		fi
+	fi
 	sleep_until $((SURGE_AT - 2))
 	leader_index=$(get_sale_leader_index "${addresses[index]}")
 	if ((KILL_LEADER_BY > 0 && index == leader_index)); then
