@@ -63,7 +63,7 @@ func (k *connectionCheck) sampleSocket(attemptTimeout, now time.Duration) {
 		socket.TryTurn()
 		return
 	}
-	k.sample.IsProcessLate = k.sender.isLate(now)
+	k.sample.IsProcessLate, k.sample.IsNodeSaturated = k.sender.isLate(now), k.sender.isNodeSaturated()
 	state := socket.GetSendState()
 	k.sample.Segments = nodeselect.SegmentCounts{SentCount: state.SegmentCount, RetransmittedCount: state.RetransmissionCount}
 	k.sample.QueueingDelay = state.RoundTripTime + state.RoundTripDeviation - state.MinRoundTripTime

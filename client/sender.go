@@ -28,11 +28,12 @@ const (
 	// eagerBatchBytes, because a system call costs both ends more than several requests do.
 	// At a mean interval above batchedIntervalFactor times that delay, a request would nearly always wait alone.
 	// minBatchDelay divides no round of a node, which takes arrivals in one phase for blocking callers.
-	// A node with long rounds asks for a longer delay.
+	// A node with long rounds asks for up to maxBatchDelay, and one that lacks CPU for up to maxAdvisedDelay.
 	minBatchDelay, maxBatchDelay = 2300 * time.Microsecond, 10 * time.Millisecond
+	maxAdvisedDelay              = 100 * time.Millisecond
 	eagerBatchBytes              = 32 << 10
 	batchedIntervalFactor        = 4
-	// Behind a saturated downlink, a request gathers for no longer than its timeout divided by timeoutBatchDivisor.
+	// Beyond maxBatchDelay, a request gathers for no longer than its timeout divided by timeoutBatchDivisor.
 	timeoutBatchDivisor = 16
 	// A batch above maxInlineBytes takes longer to write than a goroutine takes to start.
 	maxInlineBytes = 16 << 10
@@ -86,11 +87,21 @@ type sender struct {
 	meanInterval time.Duration
 	// advisedDelay is the node's latest batch_delay_micros.
 	advisedDelay time.Duration
-	downlink     downlinkMeter
+	// Until urgentUntil, a request may be unanswered whose response must not wait for others.
+	urgentUntil time.Duration
+	downlink    downlinkMeter
 }
 
 func (s *sender) getBatchDelay() time.Duration {
-	return max(min(s.advisedDelay, maxBatchDelay), minBatchDelay, s.downlink.getBatchDelay())
+	return max(s.advisedDelay, minBatchDelay, s.downlink.getBatchDelay())
+}
+
+// getResponseDelay returns the response_delay_micros of a batch that leaves now. Only a node that knows that field advises such a delay.
+func (s *sender) getResponseDelay(now time.Duration) time.Duration {
+	if s.advisedDelay <= maxBatchDelay || now < s.urgentUntil {
+		return 0
+	}
+	return s.advisedDelay
 }
 
 func (s *sender) getMaxBatchedInterval() time.Duration {
@@ -108,6 +119,11 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 	// A ping measures the path, and not this wait.
 	if wait := s.dueTime - now; wait > maxBatchDelay && (request.GetRoutes != nil || wait > (deadline-now)/timeoutBatchDivisor) {
 		s.dueTime = now.Truncate(maxBatchDelay) + maxBatchDelay
+	}
+	if request.GetRoutes != nil {
+		s.urgentUntil = max(s.urgentUntil, now+2*maxBatchDelay)
+	} else if deadline-now < timeoutBatchDivisor*maxAdvisedDelay {
+		s.urgentUntil = max(s.urgentUntil, deadline)
 	}
 	if request.RemainingMs = admission.ToRemainingMs(deadline - now); s.hasNodeTime {
 		request.RemainingMs = admission.ToRemainingMs(deadline - s.batchStart)
@@ -128,7 +144,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 // it has waited here and in the sockets.
 func (s *sender) beginBatch(now time.Duration) {
 	batch, nodeTime := s.appendEmptyBatch(), s.nodeClock.Estimate(now)
-	s.dueTime = now.Truncate(s.getBatchDelay()) + s.getBatchDelay()
+	s.dueTime = now.Truncate(min(s.getBatchDelay(), maxBatchDelay)) + s.getBatchDelay()
 	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
 		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchClusterTimeField, protowire.VarintType), uint64(nodeTime))
 	}
@@ -162,6 +178,12 @@ func (s *sender) isLate(now time.Duration) bool {
 	return len(s.queue) > 0 && !s.isWriting.Load() && (len(s.queue) > 1 || s.isBatchOld(now))
 }
 
+func (s *sender) isNodeSaturated() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.advisedDelay > maxBatchDelay
+}
+
 func (s *sender) isBatchOld(now time.Duration) bool {
 	return now > max(s.batchStart+maxBatchAge, s.dueTime+maxBatchAge/2)
 }
@@ -171,8 +193,10 @@ func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (mus
 	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
 	s.hybridTime.observeResponse(batch.HybridTimeMicros)
-	if s.advisedDelay = time.Duration(batch.BatchDelayMicros) * time.Microsecond; s.isBlocking.Load() {
+	if s.advisedDelay = min(time.Duration(batch.BatchDelayMicros)*time.Microsecond, maxAdvisedDelay); s.isBlocking.Load() {
 		s.advisedDelay = 0
+	} else if s.advisedDelay > maxBatchDelay {
+		s.advisedDelay = s.advisedDelay.Truncate(maxBatchDelay) // so that the senders of a process still share timers
 	}
 	s.unansweredCount -= len(batch.Responses)
 	s.downlink.recordBatch(batch, s.unansweredCount == 0, now)
@@ -245,6 +269,9 @@ func (s *sender) sendBatch() {
 	batch := s.queue[0]
 	s.setQueue(slices.Delete(s.queue, 0, 1))
 	s.unansweredCount, s.downlink.sendTime = s.unansweredCount+batch.requestCount, readClock()
+	if delay := s.getResponseDelay(s.downlink.sendTime); delay > 0 {
+		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchResponseDelayField, protowire.VarintType), uint64(delay.Microseconds()))
+	}
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	if s.socket.Send(batch) != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 )
 
 // The sizes select inline writes, gathered batches, and writes that outgrow the socket's buffer.
@@ -45,7 +46,7 @@ func TestRequestsOfEverySizeSurviveLostConnections(t *testing.T) {
 }
 
 func TestSenderGathersForAdvisedDelayWithinLimits(t *testing.T) {
-	for advisedMicros, expected := range map[uint32]time.Duration{0: minBatchDelay, 9200: 9200 * time.Microsecond, math.MaxUint32: maxBatchDelay} {
+	for advisedMicros, expected := range map[uint32]time.Duration{0: minBatchDelay, 9200: 9200 * time.Microsecond, 37500: 30 * time.Millisecond, math.MaxUint32: maxAdvisedDelay} {
 		s := sender{isBlocking: new(atomic.Bool)}
 		s.countResponses(&pb.ResponseBatch{BatchDelayMicros: advisedMicros}, 0)
 		s.beginBatch(0)
@@ -60,4 +61,19 @@ func TestGatheredRequestLeavesWithoutAResponse(t *testing.T) {
 		c.Submit(newPut(key), time.Hour, func(*pb.Response) {})
 		require.Equal(t, key, string(receive().FirstKey()))
 	}
+}
+
+func TestOnlyResponsesWithLongTimeoutsMayWaitForOthers(t *testing.T) {
+	s := sender{isBlocking: new(atomic.Bool), hybridTime: hybridTimeCarrier{highest: new(atomic.Int64)}, isSending: true}
+	getResponseDelay := func(request *pb.Request, timeout, now time.Duration) time.Duration {
+		s.enqueueRequest(request, request.SizeVT(), now+timeout, now)
+		return s.getResponseDelay(now)
+	}
+	require.Zero(t, getResponseDelay(newPut("a"), 10*time.Second, 0))
+	s.countResponses(&pb.ResponseBatch{BatchDelayMicros: 50_000}, 0)
+	require.Equal(t, 50*time.Millisecond, getResponseDelay(newPut("a"), 10*time.Second, time.Second))
+	require.Zero(t, getResponseDelay(nodeselect.NewPing(), time.Hour, 2*time.Second))
+	require.Zero(t, getResponseDelay(newPut("a"), 200*time.Millisecond, 3*time.Second))
+	require.Zero(t, getResponseDelay(newPut("a"), 10*time.Second, 3100*time.Millisecond), "the short request may be unanswered")
+	require.Equal(t, 50*time.Millisecond, getResponseDelay(newPut("a"), 10*time.Second, 3200*time.Millisecond))
 }

@@ -33,6 +33,9 @@ func (n *Node) sampleResources() {
 	resources.Saturated = n.resources.detector.AddSample(resources)
 	wasSaturated := n.shared.Host.GetResourceSignals().Saturated != pb.Resource_RESOURCE_UNSPECIFIED
 	n.resources.latest.Store(&resources)
+	if pacer := n.options.Pacer; pacer != nil {
+		pacer.RecordLoad(resources.CoreUtilization, n.gateway.HasStandingBacklog(), signals.SampleInterval)
+	}
 	n.shared.Engine.SetCoresBusy(resources.HasBusyCores())
 	slowRequestCount, requestCount := n.shared.Latency.CountSlowRequests(snapshot.SlowRequestDuration)
 	n.shared.Snapshots.ObserveForeground(snapshot.Foreground{

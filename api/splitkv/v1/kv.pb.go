@@ -4062,8 +4062,10 @@ type RequestBatch struct {
 	// Optional: the highest generation among the caller's routes, divided by 1,000,000. It holds for the stream's later
 	// requests too. A node that knows of no such `shard recover` refuses them as unavailable, because it may be retired.
 	RecoveryEpoch uint64 `protobuf:"varint,230,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Optional: until the next batch, the node may keep a response for this long, up to 100 ms, to send it with others that are due.
+	ResponseDelayMicros uint32 `protobuf:"varint,370,opt,name=response_delay_micros,json=responseDelayMicros,proto3" json:"response_delay_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -4131,6 +4133,13 @@ func (x *RequestBatch) GetRecoveryEpoch() uint64 {
 	return 0
 }
 
+func (x *RequestBatch) GetResponseDelayMicros() uint32 {
+	if x != nil {
+		return x.ResponseDelayMicros
+	}
+	return 0
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -4143,7 +4152,7 @@ type ResponseBatch struct {
 	// The requests a second that the node serves as a leader; zero if they are few.
 	// A client should prefer a gateway with a far lower rate.
 	LeaderRate uint32 `protobuf:"varint,41,opt,name=leader_rate,json=leaderRate,proto3" json:"leader_rate,omitempty"`
-	// Zero unless the node has long rounds. A client with unanswered requests should then gather new ones for this long.
+	// Zero unless the node has long rounds, or lacks CPU. A client with unanswered requests should then gather new ones for this long.
 	BatchDelayMicros uint32 `protobuf:"varint,260,opt,name=batch_delay_micros,json=batchDelayMicros,proto3" json:"batch_delay_micros,omitempty"`
 	// Zero unless an archive runs.
 	HybridTimeMicros int64 `protobuf:"fixed64,160,opt,name=hybrid_time_micros,json=hybridTimeMicros,proto3" json:"hybrid_time_micros,omitempty"`
@@ -4971,14 +4980,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x05Relay\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\rR\x06weight\"\xe8\x01\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\"\x9d\x02\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x12-\n" +
 	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\x12 \n" +
 	"\vis_blocking\x18\x84\x02 \x01(\bR\n" +
 	"isBlocking\x12&\n" +
-	"\x0erecovery_epoch\x18\xe6\x01 \x01(\x04R\rrecoveryEpoch\"\xd4\x02\n" +
+	"\x0erecovery_epoch\x18\xe6\x01 \x01(\x04R\rrecoveryEpoch\x123\n" +
+	"\x15response_delay_micros\x18\xf2\x02 \x01(\rR\x13responseDelayMicros\"\xd4\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +

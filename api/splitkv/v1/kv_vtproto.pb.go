@@ -1279,6 +1279,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.HybridTimeMicros = m.HybridTimeMicros
 	r.IsBlocking = m.IsBlocking
 	r.RecoveryEpoch = m.RecoveryEpoch
+	r.ResponseDelayMicros = m.ResponseDelayMicros
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -3135,6 +3136,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.IsBlocking != that.IsBlocking {
+		return false
+	}
+	if this.ResponseDelayMicros != that.ResponseDelayMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6612,6 +6616,13 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResponseDelayMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResponseDelayMicros))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsBlocking {
 		i--
 		if m.IsBlocking {
@@ -8363,6 +8374,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	}
 	if m.IsBlocking {
 		n += 3
+	}
+	if m.ResponseDelayMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResponseDelayMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17140,6 +17154,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBlocking = bool(v != 0)
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResponseDelayMicros", wireType)
+			}
+			m.ResponseDelayMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResponseDelayMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26634,6 +26667,25 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBlocking = bool(v != 0)
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResponseDelayMicros", wireType)
+			}
+			m.ResponseDelayMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResponseDelayMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

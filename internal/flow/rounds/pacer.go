@@ -62,6 +62,7 @@ type Pacer struct {
 	// clientDelay holds a time.Duration. It and isPaced are as of the last window.
 	clientDelay atomic.Int64
 	isPaced     atomic.Bool
+	saturation  saturationDelay
 
 	mutex    sync.Mutex
 	interval time.Duration
@@ -114,9 +115,6 @@ func (p *Pacer) RecordRoundTrip(roundTrip time.Duration) {
 	defer p.mutex.Unlock()
 	p.roundTrip += (min(roundTrip, maxRoundTripSample) - p.roundTrip) / roundTripSampleCount
 }
-
-// GetClientDelay returns for how long clients should gather requests, or zero unless round trips have extended the interval.
-func (p *Pacer) GetClientDelay() time.Duration { return time.Duration(p.clientDelay.Load()) }
 
 // IsPaced reports whether the node has rounds.
 func (p *Pacer) IsPaced() bool { return p.isPaced.Load() }

@@ -79,6 +79,7 @@ type frameStream struct {
 	// pollTime is when the last timer that polls for room fires.
 	pollTime  time.Time
 	readError error
+	deferral  responseDeferral
 	// undrainedSince is the end of the first turn that left bytes in the socket, or zero.
 	undrainedSince time.Time
 	// lingerDeadline is set once the last response of a draining server is sent.
@@ -146,6 +147,8 @@ func (f *frameStream) begin(merger *requestMerger) {
 func (f *frameStream) exchangeBatches() error {
 	if !f.frames.Socket.HasBacklog() {
 		f.markSent()
+	}
+	if !f.frames.Socket.HasBacklog() && !f.checkDeferral() {
 		if err := f.sendResponses(); errors.Is(err, errDraining) {
 			f.lingerDeadline = time.Now().Add(lingerTimeout)
 			time.AfterFunc(lingerTimeout, f.frames.Socket.Wake)
@@ -161,6 +164,8 @@ func (f *frameStream) exchangeBatches() error {
 		var err error
 		if f.hasRequests() {
 			err = f.admitRequests(f.merger.add)
+			f.server.options.Pacer.CountFrame(f.requests.Len() + len(f.requests.refusals))
+			f.recordBatch()
 			f.frames.Socket.SetUnpaced(f.requests.otherFields.IsBlocking && f.server.options.Pacer.IsPaced())
 		} else if err = f.receiveBatch(); errors.Is(err, eventloop.ErrWouldBlock) {
 			break

@@ -56,6 +56,8 @@ type window struct {
 	delayed                                 delayedRefusals
 	// clockRequested calls for a batch even if it is empty.
 	clockRequested bool
+	// isDeferred says that the writer has left queue for more responses.
+	isDeferred bool
 	// cause, once set, ends the stream as soon as the window is empty.
 	cause error
 	// closed says that nothing more will be admitted or sent.
@@ -135,7 +137,7 @@ func (w *window) enqueueResponse(queued queuedResponse) {
 	if w.queuedBytes += queued.memoryBytes; w.queuedBytes+w.sendingBytes >= w.chargedBytes+chargeStepBytes {
 		w.updateCharge()
 	}
-	if len(w.queue) == 1 {
+	if len(w.queue) == 1 || w.isDeferred && !w.canDeferLocked() {
 		w.wakeWriter()
 	}
 }

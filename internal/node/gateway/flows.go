@@ -26,9 +26,6 @@ const (
 	minSpacing, maxSpacing = 2 * time.Millisecond, 8 * time.Millisecond
 )
 
-// Most calls that wait for credit end sooner than detachDelay, and are not worth a copy.
-const detachDelay = 250 * time.Millisecond
-
 type flowKey struct {
 	node  ids.NodeID
 	shard ids.ShardID

@@ -34,6 +34,7 @@ var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the
 type forwarder struct {
 	gateway   *Gateway
 	overloads atomic.Pointer[[]overloadedFlow]
+	retention retentionMeter
 
 	mu              sync.Mutex
 	lastID          uint64 // starts at random, so that a reply to an earlier process matches nothing

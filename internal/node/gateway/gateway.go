@@ -153,6 +153,11 @@ func (g *Gateway) execute(requests kv.RequestBatch, source origin, transit time.
 			calls = append(calls, c)
 		}
 	}
+	byteCount := len(storage) * admission.RequestOverheadBytes
+	for index := range storage {
+		byteCount += storage[index].size
+	}
+	g.forwarder.retention.arrivedBytes.Add(int64(byteCount))
 	g.dispatch(calls)
 }
 

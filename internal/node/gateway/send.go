@@ -180,9 +180,11 @@ func (f *forwarder) refuseLateCalls() {
 	var refusals []refusal
 	now := f.gateway.Runtime.Elapsed()
 	f.mu.Lock()
+	usedBytes, limitBytes := f.flows.pool.GetUsage()
+	detachCutoff := f.retention.getDetachCutoff((limitBytes-usedBytes)/2, len(f.flows.queued) > 0, now)
 	for _, queued := range f.flows.queued {
 		refusals = append(refusals, queued.queue.RemoveLate(now)...)
-		queued.queue.ReplaceOlder(now-detachDelay, func(c replica.Call) replica.Call { return c.(*call).detachFromBatch() })
+		queued.queue.ReplaceOlder(detachCutoff, func(c replica.Call) replica.Call { return c.(*call).detachFromBatch() })
 	}
 	f.publishOverloadsLocked(now)
 	f.flows.removeIdleFlows(now)

@@ -30,6 +30,8 @@ const (
 	LiveTimeoutFactor = 8
 	// A silent connection is closed after AttemptTimeout if it is the only one, and otherwise closeTimeoutFactor times later.
 	closeTimeoutFactor = 4
+	// Pings would be a third of a saturated node's frames. While it answers, it gets one in saturatedPingFactor times AttemptTimeout.
+	saturatedPingFactor = 2
 	// A backoff doubles up to maxDoublings times, until backoffMemory has passed without an event.
 	maxDoublings  = 3
 	backoffMemory = 30 * time.Second
@@ -85,7 +87,9 @@ type PathSample struct {
 	IsProcessLate bool
 	// IsTransferring says that a large frame is crossing the link.
 	IsTransferring bool
-	Segments       SegmentCounts
+	// IsNodeSaturated says that the node has asked for few frames, because it lacks CPU.
+	IsNodeSaturated bool
+	Segments        SegmentCounts
 	// QueueingDelay is the kernel's mean round trip and its deviation, less its shortest. That follows a new queue within two segments.
 	QueueingDelay time.Duration
 }
@@ -186,6 +190,8 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 	path.lastCheckTime, path.queueingDelay = now, sample.QueueingDelay
 	path.loss.addSample(sample.Segments, now)
 	switch {
+	case path.pingTime == 0 && sample.IsNodeSaturated && !s.isSilent(path, now) && now-path.pongTime < saturatedPingFactor*s.options.AttemptTimeout:
+		path.nextPingTime = path.silenceStart + 2*delay
 	case path.pingTime == 0:
 		path.silenceStart = max(path.silenceStart, now-delay) // This process may have been paused.
 		// A quiet client needs the segments of further pings to tell loss from chance. A link with a queue has no room for them.

@@ -78,14 +78,15 @@ func TestSlownessAloneCausesOnlyPings(t *testing.T) {
 		pathCase
 		maxPingCount int
 	}{
-		"busy shard":                 {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond}, 7},
-		"busy shard and mild loss":   {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond, lossShare: 0.05}, 7},
-		"loss on a full shared link": {pathCase{firstRoundTrip: 200 * time.Millisecond, otherRoundTrip: 200 * time.Millisecond, lossShare: 0.4}, 17},
-		"gateway is short of CPU":    {pathCase{firstRoundTrip: 110 * time.Millisecond, otherRoundTrip: time.Millisecond, sample: PathSample{QueueingDelay: 45 * time.Millisecond}}, 7},
-		"all paths share a queue":    {pathCase{firstRoundTrip: 110 * time.Millisecond, otherRoundTrip: 100 * time.Millisecond, sample: PathSample{QueueingDelay: 110 * time.Millisecond}}, 13},
-		"all paths are slow":         {pathCase{firstRoundTrip: time.Second, otherRoundTrip: 800 * time.Millisecond}, 13},
-		"all paths are saturated":    {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Hour, isAnswering: true}, 3},
-		"client is short of CPU":     {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsProcessLate: true}}, 0},
+		"busy shard":                  {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond}, 7},
+		"busy shard and mild loss":    {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond, lossShare: 0.05}, 7},
+		"loss on a full shared link":  {pathCase{firstRoundTrip: 200 * time.Millisecond, otherRoundTrip: 200 * time.Millisecond, lossShare: 0.4}, 17},
+		"gateway is short of CPU":     {pathCase{firstRoundTrip: 110 * time.Millisecond, otherRoundTrip: time.Millisecond, sample: PathSample{QueueingDelay: 45 * time.Millisecond}}, 7},
+		"all paths share a queue":     {pathCase{firstRoundTrip: 110 * time.Millisecond, otherRoundTrip: 100 * time.Millisecond, sample: PathSample{QueueingDelay: 110 * time.Millisecond}}, 13},
+		"all paths are slow":          {pathCase{firstRoundTrip: time.Second, otherRoundTrip: 800 * time.Millisecond}, 13},
+		"all paths are saturated":     {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Hour, isAnswering: true}, 3},
+		"saturated node that answers": {pathCase{firstRoundTrip: time.Millisecond, otherRoundTrip: time.Millisecond, isAnswering: true, sample: PathSample{IsNodeSaturated: true}}, 2},
+		"client is short of CPU":      {pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsProcessLate: true}}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := test.run(t, 3500*time.Millisecond)
@@ -165,4 +166,10 @@ func TestLateAttemptLeavesOnlyADeposedLeader(t *testing.T) {
 		f.RecordResponse(action.QueryTarget, nil, &pb.Response{Id: LeaderQueryID, Routes: []*pb.Route{child}}, f.now)
 		require.Equal(t, AttemptAction{MustRepeat: isDeposed}, f.CheckAttempt(late, f.now))
 	}
+}
+
+func TestSaturatedNodeIsLeftOnceItFallsSilent(t *testing.T) {
+	run := pathCase{firstRoundTrip: time.Hour, otherRoundTrip: time.Millisecond, sample: PathSample{IsNodeSaturated: true}}.run(t, time.Second)
+	require.Positive(t, run.leaveTime)
+	require.LessOrEqual(t, run.leaveTime, 510*time.Millisecond)
 }

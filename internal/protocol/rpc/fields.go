@@ -13,6 +13,7 @@ const (
 	BatchHybridTimeField    = 160
 	BatchRecoveryEpochField = 230
 	BatchIsBlockingField    = 260
+	BatchResponseDelayField = 370
 
 	RequestIDField          = 1
 	RequestTxnField         = 2
