@@ -47,8 +47,49 @@ func TestStarvedNodeWithMeanWorkIsRelieved(t *testing.T) {
 		m.addShard(5000, 1+index%6, 1+(index+1)%6, 1+(index+2)%6)
 	}
 	require.Greater(t, m.getPeakDemand(), 1.4)
-	actions := m.run(t, 5*time.Second)
-	require.Less(t, m.getPeakDemand(), 0.8, actions)
+	actions := m.run(t, quietMoveDelay-time.Second)
+	require.Less(t, m.getPeakDemand(), 1.0)
+	require.Zero(t, countActions(actions, MoveReplica), "quiet shards moved before the starvation had lasted")
+	m.run(t, 5*time.Second)
+	require.Less(t, m.getPeakDemand(), 0.8)
+}
+
+func TestHotFollowersLeaveStarvedNodeThatReportsNoSaturation(t *testing.T) {
+	m := newStarvedModel(9)
+	m.Nodes[1].Load.CpuWaitSeconds = 0.02
+	for index := range ids.NodeID(6) {
+		m.addShard(10_000, 3+index, 2, 3+(index+1)%6)
+	}
+	require.False(t, IsNodeSaturated(m.observe().Nodes[1].Load))
+	require.Empty(t, m.run(t, hotMoveDelay-time.Second))
+	actions := m.run(t, 2*time.Second)
+	require.GreaterOrEqual(t, len(actions), 3)
+	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.From != 2 }), actions)
+}
+
+func TestNodeStaysStarvedUntilItHasClearlyRecovered(t *testing.T) {
+	m := newModel(4)
+	for _, step := range []struct {
+		share     float64
+		isStarved bool
+	}{{0.7, false}, {0.5, true}, {0.7, true}, {0.8, false}} {
+		m.cpuShares, m.now = map[ids.NodeID]float64{2: step.share}, m.now+roundInterval
+		view := m.observe()
+		m.controller.Decide(m.now, view)
+		require.Equal(t, step.isStarved, view.Nodes[1].isStarved(), step.share)
+	}
+}
+
+func TestOnlyHealthyVoterReplacesItsDisconnectedPeerAndNotItself(t *testing.T) {
+	m := newStarvedModel(9)
+	for index := range 6 {
+		m.addShard(25_000, 1, 2, 3)
+		m.Shards[index].Progress = []*pb.ReplicaStatus{{NodeId: 3, Disconnected: true}}
+		m.Shards[index].Load.DiskBytes = 360 << 20
+	}
+	actions := m.decide()
+	require.NotEmpty(t, actions)
+	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.From != 3 }), actions)
 }
 
 func TestStarvedNodeIsNoTarget(t *testing.T) {

@@ -24,17 +24,46 @@ const (
 	minDataBytes = 1 << 20
 	// A smaller difference than minImbalanceBytes matters to no disk, and may only show which shards have flushed.
 	minImbalanceBytes = 256 << 20
+	// Bulk loads fill shards one after another, so the differences that they make mostly end with them.
+	// From minBulkBytesPerSecond in all, they write minImbalanceBytes in about a minute.
+	minBulkBytesPerSecond = 4 << 20
+	bulkLoadMemory        = 30 * time.Second
+	// Slowness tends to recur, and each return of a node's leaders would cost two transfers for each.
+	unhealthyMemory = time.Minute
 )
 
 func (n *node) isStable() bool { return n.LiveDuration >= stableDuration }
 
+// updateDisturbances sets hasBulkLoad, and wasUnhealthy of each node.
+func (c *Controller) updateDisturbances(now time.Duration, cluster *Cluster) {
+	var bulkBytesPerSecond float64
+	for index := range cluster.Shards {
+		bulkBytesPerSecond += cluster.Shards[index].Load.GetBulkBytesPerSecond()
+	}
+	if bulkBytesPerSecond >= minBulkBytesPerSecond {
+		c.bulkLoadUntil = now + bulkLoadMemory
+	}
+	cluster.hasBulkLoad = now < c.bulkLoadUntil
+	for index := range cluster.Nodes {
+		n := &cluster.Nodes[index]
+		history := c.getNodeHistory(n)
+		if n.Health == Live && !n.isHealthy() && !n.Load.GetUnreachable() {
+			history.unhealthyUntil = now + unhealthyMemory
+			c.nodes[ids.NodeID(n.Id)] = history
+		}
+		n.wasUnhealthy = now < history.unhealthyUntil
+	}
+}
+
 // balance evens out the bytes and counts of all user shards. It waits while
 // relief moves replicas, whose targets and links it would otherwise share.
-func (p *planner) balance() {
+func (p *planner) balance(cluster *Cluster) {
 	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.overload != nil && !n.overload.isInferred && n.leavingCount > 0 }) {
 		return
 	}
-	p.balanceBytes()
+	if !cluster.hasBulkLoad {
+		p.balanceBytes()
+	}
 	p.spread(keys.Range{}, ReasonBalance, func(s *shard, kind Kind, from, to *node, fromCount, toCount int) bool {
 		return fromCount-toCount >= max(minImbalance, fromCount/imbalanceDivisor) && isHarmless(s, kind, from, to) &&
 			(kind == TransferLeader || s.getDataBytes() == 0 || to.dataBytes+s.getDataBytes() <= from.dataBytes)
@@ -44,7 +73,7 @@ func (p *planner) balance() {
 // isHarmless reports whether an optional action undoes no other, and burdens no busy node.
 func isHarmless(s *shard, kind Kind, from, to *node) bool {
 	if s.pinned || s.mayHaveBacklog || s.hasVacated(to) || !to.isStable() || !to.isHealthy() || to.isStarved() || !to.hasHeadroom() || !s.leader.hasHeadroom() ||
-		from.overload != nil || kind == TransferLeader && (to.hasFailedTransfer || s.hasLaggingReplica(to.Node)) {
+		from.overload != nil || kind == TransferLeader && (to.hasFailedTransfer || to.wasUnhealthy || s.hasLaggingReplica(to.Node)) {
 		return false
 	}
 	cost := s.followerWork[requestCost]

@@ -58,6 +58,8 @@ type Cluster struct {
 
 	// mergePairs, which the Controller fills in, are due, in key order.
 	mergePairs []mergePair
+	// hasBulkLoad, likewise, means that the sizes of shards are still changing quickly.
+	hasBulkLoad bool
 }
 
 // Node is one node as last reported.
@@ -87,6 +89,9 @@ type Node struct {
 	isLagging bool
 	// starvedCPUShare is getCPUShare of a starved node, and otherwise zero.
 	starvedCPUShare float64
+	starvedDuration time.Duration
+	// wasUnhealthy holds for unhealthyMemory after the node's recovery.
+	wasUnhealthy bool
 	// isInCutover means that its work is not known, because a shard has split, and not all children have reported.
 	isInCutover bool
 }
@@ -128,8 +133,8 @@ type Shard struct {
 	backingOff bool
 	// mayHaveSlowLeader means that it is too early to blame the shard's load for its backlog.
 	mayHaveSlowLeader bool
-	// awaitsStarvedFollower means that the shard is saturated, and commits nothing without a starved follower.
-	awaitsStarvedFollower bool
+	// needsStarvedFollower means that the shard commits nothing without one.
+	needsStarvedFollower bool
 	// maySplit means that the shard is busy enough, and that its last split has had its effect.
 	maySplit bool
 	// isNewChild means that splitHistory still has an ancestor.

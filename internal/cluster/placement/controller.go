@@ -51,6 +51,10 @@ type Controller struct {
 	leaderlessStarts map[ids.ShardID]time.Duration
 	// moveStarts holds since when each shard has been moving replicas.
 	moveStarts map[ids.ShardID]time.Duration
+	// starvationStarts holds since when each node has been starved.
+	starvationStarts map[uint64]time.Duration
+	// bulkLoadUntil is bulkLoadMemory after bulk loads last wrote minBulkBytesPerSecond.
+	bulkLoadUntil time.Duration
 	// coldStarts holds, for each automatic boundary, since when its two shards could merge.
 	coldStarts map[string]time.Duration
 }

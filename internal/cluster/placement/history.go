@@ -18,6 +18,8 @@ type nodeHistory struct {
 	snapshotUntil time.Duration
 	// relievedUntil is reliefMemory after the last action that relieved the node.
 	relievedUntil time.Duration
+	// unhealthyUntil is unhealthyMemory after the node last reported itself unhealthy.
+	unhealthyUntil time.Duration
 	// These follow failed moves and failed transfers to the node.
 	replicaAvoidance, leaderAvoidance avoidance
 }
@@ -100,6 +102,7 @@ func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 			n.hasSnapshotLoad, n.wasRelieved = now < history.snapshotUntil, now < history.relievedUntil
 		}
 	}
+	c.updateDisturbances(now, cluster)
 	c.updateLag(now, cluster)
 	c.updateOverloads(now, cluster)
 	c.updateSplits(now, cluster)

@@ -66,7 +66,9 @@ func IsShardSaturated(load *pb.ShardLoad) bool {
 
 // updateOverloads sets saturatedResource and overload of each node.
 func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
-	c.updateBacklogs(now, cluster, markStarvedNodes(cluster))
+	healthyCPUShare := findHealthyCPUShare(cluster)
+	c.updateStarvation(now, cluster, healthyCPUShare)
+	c.updateBacklogs(now, cluster, healthyCPUShare)
 	served, mean := measureNodes(cluster)
 	bulk := sumWork(cluster, getBulkWork)
 	var minWork work
@@ -109,8 +111,7 @@ func (c *Controller) updateBacklogs(now time.Duration, cluster *Cluster, healthy
 	for index := range cluster.Shards {
 		s := &cluster.Shards[index]
 		leader := cluster.findNode(s.Leader)
-		s.awaitsStarvedFollower = IsShardSaturated(s.Load) && cluster.needsStarvedFollower(s)
-		if leader == nil || s.awaitsStarvedFollower && leader.isHealthy() || !leader.mayBeSlow(s.Load.GetSaturatedResource(), healthyCPUShare) {
+		if leader == nil || s.awaitsStarvedFollower() && leader.isHealthy() || !leader.mayBeSlow(s.Load.GetSaturatedResource(), healthyCPUShare) {
 			continue
 		}
 		history := c.getHistory(s.ShardID())
@@ -145,6 +146,9 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 			// A slow disk is no reason to split.
 			n.saturatedResource, n.saturatedDimension = n.Load.SaturatedResource, getDimension(n.Load.SaturatedResource)
 			n.needsRelief = n.needsRelief || n.isHealthy() || n.saturatedResource == pb.Resource_RESOURCE_CPU
+		} else if n.isStarved() && n.lacksCores() && served[index][requestCost] >= signals.MinSaturatingCost {
+			// It gets so little that its own detector does not blame its work.
+			n.saturatedResource, n.saturatedDimension, n.needsRelief = pb.Resource_RESOURCE_CPU, requestCost, true
 		}
 		if n.isAvailable() {
 			availableCount++

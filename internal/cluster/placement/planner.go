@@ -74,7 +74,7 @@ func decide(cluster *Cluster, commandLimit int) []Action {
 		p.setSlotLimits(false)
 		p.freeDiskSpace()
 		p.mergeColdShards(cluster)
-		p.balance()
+		p.balance(cluster)
 	}
 	return p.actions
 }

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -154,8 +153,7 @@ func (r *reliefRound) getExcess(n *node) float64 {
 func (n *node) canTakeWork() bool {
 	const maxForeignUtilization = 0.8
 	return n.isAvailable() && n.isHealthy() && !n.isStarved() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
-		(n.leavingCount == 0 || !n.isOverloaded()) && !n.awaitsSplit() &&
-		!signals.LacksCores(n.Load.GetCoreUtilization(), time.Duration(n.Load.GetCpuWaitSeconds()*float64(time.Second))) &&
+		(n.leavingCount == 0 || !n.isOverloaded()) && !n.awaitsSplit() && !n.lacksCores() &&
 		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
 }
 
@@ -211,7 +209,7 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 	const maxDensityRatio = 4
 	var minDensity float64
 	for _, s := range from.shards {
-		if s.pinned || s.ShardID() == ids.SystemShard {
+		if s.pinned || s.ShardID() == ids.SystemShard || from.mayRecoverInTime(s) {
 			continue
 		}
 		if from.getDensity(s) < minDensity {
@@ -242,14 +240,15 @@ func (s *shard) findLeavingVoter(from *node) *node {
 	if !slices.Contains(s.voters, from) {
 		return nil
 	}
-	if s.canMove(from) {
+	// A starved node leads nothing, so no second leader may be left to confirm a lost connection.
+	index := slices.IndexFunc(s.voters, func(n *node) bool { return n.Health != Live || s.needsStarvedFollower && s.isDisconnectedFrom(n.Node) })
+	switch {
+	case index >= 0 && !s.busy && s.leader == from && from.leadsHotShard(s) && (from.hasCPUDemand(maxDrainingUtilization) || s.awaitsStarvedFollower()):
+		return s.voters[index]
+	case s.canMove(from):
 		return from
 	}
-	index := slices.IndexFunc(s.voters, func(n *node) bool { return n.Health != Live })
-	if index < 0 || s.busy || s.leader != from || !from.hasCPUDemand(maxDrainingUtilization) && !s.awaitsStarvedFollower || !from.leadsHotShard(s) {
-		return nil
-	}
-	return s.voters[index]
+	return nil
 }
 
 // needsUrgentMoves compares the demand of the shards that n leads with what they serve. The node's
@@ -311,11 +310,17 @@ func (n *node) isOverloaded() bool {
 func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 	d := from.overload.dimension
 	shifted, tolerated := s.getWorkOn(from)[d], s.countConflicts(leaving, leaving)
+	compareTargets := d.compareTargets
+	if tolerated > 0 { // A move that ends the conflict spares a second one.
+		compareTargets = func(a, b *node) int {
+			return cmp.Or(cmp.Compare(s.countConflicts(a, leaving), s.countConflicts(b, leaving)), d.compareTargets(a, b))
+		}
+	}
 	for _, to := range r.candidates {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
 		canAfford := to.hasHeadroom() || to.work[d] <= maxBusyTargetShare*from.work[d]/from.getFairShare(from.overload.resource)
-		if !isFull && canAfford && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
+		if !isFull && canAfford && d.isRelief(from, to, shifted) && (best == nil || compareTargets(to, best) < 0) &&
 			r.relievesMachine(s, from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, leaving) <= tolerated && !r.conflictsWithLeaving(s, leaving, to) {
 			best = to

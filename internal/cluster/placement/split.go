@@ -40,10 +40,10 @@ func (n *node) awaitsSplit() bool {
 }
 
 // isDrainingBacklog reports whether a split has just brought the overloaded node within the capacity of its
-// cores. Moves would then only add headroom, and their snapshots would prolong the backlog.
+// cores. Moves would then only add headroom, and their snapshots would prolong the backlog. A starved follower would limit the drain.
 func (n *node) isDrainingBacklog() bool {
 	return n.overload.resource == pb.Resource_RESOURCE_CPU && n.work[requestCost] <= n.overload.capacity &&
-		slices.ContainsFunc(n.shards, func(s *shard) bool { return s.mayHaveBacklog })
+		slices.ContainsFunc(n.shards, func(s *shard) bool { return s.mayHaveBacklog && !s.needsStarvedFollower })
 }
 
 // splitStepBoundShards gives each voter a child to lead. That needs no other node.

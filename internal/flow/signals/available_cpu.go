@@ -10,6 +10,9 @@ const (
 	priorUtilization = 0.1
 	// A competitor uses all that the node leaves, but the scheduler would give the node minFairShare if it needed that.
 	minFairShare = 0.25
+	// A process's CPU time includes some of the steal, and its tasks wait for each other's stolen cores. So steal above
+	// toleratedStolenShare also discounts that time.
+	toleratedStolenShare = 0.25
 	// coreUsageHalfLife spans a flush or a collection.
 	coreUsageHalfLife = time.Second
 	// Estimates within cpuTolerance of each other may differ only by their nodes' present roles.
@@ -29,8 +32,9 @@ func (u CoreUsage) EstimateAvailableShare(coreLimit float64) float64 {
 		return 1
 	}
 	induced := min(max(u.Total-u.Own-u.Idle, 0), maxInducedRatio*u.Own)
-	own := u.Own + priorUtilization*u.Total
-	return min(max((u.Own+u.Idle*own/(own+induced))/coreLimit, minFairShare*(1-u.Stolen/u.Total)), 1)
+	own, unstolenShare := u.Own+priorUtilization*u.Total, 1-u.Stolen/u.Total
+	coreCount := u.Own*min(unstolenShare/(1-toleratedStolenShare), 1) + u.Idle*own/(own+induced)
+	return min(max(coreCount/coreLimit, minFairShare*unstolenShare), 1)
 }
 
 // AddSample makes u a moving average that includes sample, which covers elapsed.

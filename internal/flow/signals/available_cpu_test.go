@@ -18,6 +18,7 @@ func TestAvailableCPUSeparatesStarvedNodesFromBusyOnes(t *testing.T) {
 		"a follower beside two loops":  {CoreUsage{Total: 1, Own: 0.2}, CoreUsage{Total: 1, Own: 0.7, Idle: 0.25}, true},
 		"a leader behind a tunnel":     {CoreUsage{Total: 4, Own: 1.5, Idle: 0.2, Stolen: 0.8}, tunnelFollower, false},
 		"the host takes 2.4 cores":     {CoreUsage{Total: 4, Own: 0.7, Idle: 0.2, Stolen: 2.4}, tunnelFollower, true},
+		"steal in a saturated cluster": {CoreUsage{Total: 4, Own: 1.18, Idle: 0.35, Stolen: 2.28}, CoreUsage{Total: 4, Own: 1.57, Idle: 0.81, Stolen: 0.15}, true},
 		"a competitor behind a tunnel": {CoreUsage{Total: 4, Own: 0.6, Stolen: 0.8}, tunnelFollower, true},
 		"nodes that share idle cores":  {CoreUsage{Total: 32, Own: 1, Idle: 27}, CoreUsage{Total: 32, Own: 3, Idle: 27}, false},
 		"nodes that share busy cores":  {CoreUsage{Total: 2, Own: 0.2}, CoreUsage{Total: 2, Own: 0.6}, false},

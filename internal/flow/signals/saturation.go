@@ -115,7 +115,7 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 		d.unmetCount = 0
 	}
 	// A stall shows as unmet demand for up to a LoadWindow, but leaves the cores idle.
-	isOutOfCores := d.unmetCount >= samplesPerSecond/2 && sample.Node.CPUUtilization >= minContendedUtilization
+	isOutOfCores := d.unmetCount >= samplesPerSecond/2 && sample.Node.HasBusyCores()
 	hasUnmetDemand := d.unmetCount > int(LoadWindow/SampleInterval)+1
 	stepWait := time.Duration(sample.Load.OrderedStepWaitSeconds * float64(time.Second))
 	hasSpareCores := sample.Node.RunQueueDelay < MaxWait && sample.Node.CoreUtilization < fullUtilization
