@@ -91,6 +91,15 @@ func (n *node) hasSendSlot() bool {
 	return n.sendCount < n.getMaxSendCount() && n.sendSlots < n.machine.nodeSendSlotLimit && n.machine.sendSlots < n.machine.slotLimit
 }
 
+// hasStrongerSource reports whether n is starved, and a voter other than excluded is not. A move then waits for that one's
+// slots: a starved node sends a snapshot several times slower, and it delays every commit whose quorum needs the node.
+func (s *shard) hasStrongerSource(n, excluded *node) bool {
+	return n.isStarved() && slices.ContainsFunc(slices.Concat(s.voters, s.leavingVoters), func(other *node) bool {
+		return other != excluded && other.Health == Live && !other.isStarved() && !other.isLagging && !s.isMovingTo(other) &&
+			(other.getID() == s.Leader || s.hasCurrentReplica(other.getID()))
+	})
+}
+
 func (s *shard) hasCapacity(kind Kind, to *node) bool {
 	switch {
 	case kind == TransferLeader:
@@ -106,13 +115,15 @@ func (s *shard) hasCapacity(kind Kind, to *node) bool {
 type slotUse struct {
 	source, to *node
 	slotCount  int
+	// isOverdue excludes repairs, which would otherwise pile up where all are slow.
+	isOverdue, isDeferrable bool
 }
 
 func newSlotUse(s *shard, source, to *node) slotUse {
 	if s.Load.GetDiskBytes() >= largeShardBytes {
-		return slotUse{source, to, largeShardSlots}
+		return slotUse{source: source, to: to, slotCount: largeShardSlots}
 	}
-	return slotUse{source, to, 1}
+	return slotUse{source: source, to: to, slotCount: 1}
 }
 
 // addSlotUse takes the slots if sign is 1, and releases them if it is -1.
@@ -134,23 +145,23 @@ func (p *planner) addSlotUse(use slotUse, sign int) {
 	}
 }
 
-// runWithFreedSlots lets the actions of rule ignore the snapshots of uses.
-func (p *planner) runWithFreedSlots(uses []slotUse, rule func()) {
-	for _, use := range uses {
+// runWithFreedSlots lets the actions of rule ignore those of slowSlotUses that pass isFreed.
+func (p *planner) runWithFreedSlots(isFreed func(slotUse) bool, rule func()) {
+	freed := slices.DeleteFunc(slices.Clone(p.slowSlotUses), func(use slotUse) bool { return !isFreed(use) })
+	for _, use := range freed {
 		p.addSlotUse(use, -1)
 	}
 	rule()
-	for _, use := range uses {
+	for _, use := range freed {
 		p.addSlotUse(use, 1)
 	}
 }
 
-// isDeferrable reports whether action is a move that adds no capacity, and whose snapshot stays well
-// ahead of the log at its lowest rate. A learner that needs more log than its snapshot holds gets another snapshot.
-func (s *Shard) isDeferrable(action Action) bool {
+// canDeferMoves reports whether a snapshot of s stays well ahead of the log at a deferrable move's
+// lowest rate. A learner that needs more log than its snapshot holds gets another snapshot.
+func (s *Shard) canDeferMoves() bool {
 	const maxLogShare = 0.25
-	return action.Kind == MoveReplica && action.To != 0 && (s.isRepair(action) || action.Reason == ReasonBalance) && s.ShardID() != ids.SystemShard &&
-		s.Load.GetWriteBytesPerSecond() <= maxLogShare*signals.GetMinDeferrableRate(s.Load.GetDiskBytes())
+	return s.ShardID() != ids.SystemShard && s.Load.GetWriteBytesPerSecond() <= maxLogShare*signals.GetMinDeferrableRate(s.Load.GetDiskBytes())
 }
 
 // getOverdueDuration returns the age from which a move of s is so slow that it uses little of what its slots stand for.

@@ -22,8 +22,8 @@ type planner struct {
 	targets      *targetIndex
 	peers        peerTable
 	actions      []Action
-	// Repair may also use overdueSlots, those of the overdue moves that repair nothing, and relief deferrableSlots.
-	overdueSlots, deferrableSlots []slotUse
+	// slowSlotUses are those of the running moves that are overdue or deferrable.
+	slowSlotUses []slotUse
 }
 
 type node struct {
@@ -70,7 +70,7 @@ func decide(cluster *Cluster, commandLimit int) []Action {
 	if !p.frozen {
 		// Relief is what ends a delay, so it does not yield to one.
 		p.setSlotLimits(true)
-		p.runWithFreedSlots(p.deferrableSlots, p.relieve)
+		p.runWithFreedSlots(func(use slotUse) bool { return use.isDeferrable }, p.relieve)
 		p.setSlotLimits(false)
 		p.freeDiskSpace()
 		p.mergeColdShards(cluster)
@@ -197,7 +197,7 @@ func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool
 func (p *planner) hasBudget() bool { return p.unpaced || len(p.actions) < p.commandLimit }
 
 func (p *planner) addAction(s *shard, action Action) {
-	action.IsDeferrable = s.isDeferrable(action)
+	action.IsDeferrable = action.Kind == MoveReplica && action.To != 0 && (s.isRepair(action) || action.Reason == ReasonBalance) && s.canDeferMoves()
 	p.actions, s.hasNewAction = append(p.actions, action), true
 	p.project(s, action)
 }
@@ -208,11 +208,9 @@ func (p *planner) project(s *shard, action Action) {
 	s.busy = true
 	if kind == MoveReplica && to != nil && !s.isStalled && !s.FindReplicaOnNode(action.To).IsVoter() {
 		use := newSlotUse(s, cmp.Or(p.findNode(action.Source), s.leader), to)
-		if p.addSlotUse(use, 1); s.hasOverdueMove && !s.isRepair(action) {
-			p.overdueSlots = append(p.overdueSlots, use)
-		}
-		if s.FindReplicaOnNode(action.To).GetDeferrable() {
-			p.deferrableSlots = append(p.deferrableSlots, use)
+		use.isOverdue, use.isDeferrable = s.hasOverdueMove && !s.isRepair(action), s.FindReplicaOnNode(action.To).GetDeferrable()
+		if p.addSlotUse(use, 1); use.isOverdue || use.isDeferrable {
+			p.slowSlotUses = append(p.slowSlotUses, use)
 		}
 	}
 	p.targets.remove(from, to)

@@ -294,7 +294,7 @@ func (s *shard) findSource(from *node) (best *node) {
 	}
 	for _, n := range s.voters {
 		if n.Health == Live && !s.isMovingTo(n) && !n.isLagging && n.hasSendSlot() && (len(s.running) == 0 || n.sendSlots == 0 || !n.isOverloaded()) &&
-			(best == nil || getRank(n) < getRank(best)) {
+			!s.hasStrongerSource(n, nil) && (best == nil || getRank(n) < getRank(best)) {
 			best = n
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // repair starts the mandatory actions. Shards that are short of a voter get
 // the free slots first: the system shard, and then the hottest. They wait
-// neither for their own moves, nor for the slots of other shards' overdue ones.
+// neither for their own moves, nor for the slots of other shards' overdue ones, nor for those of repairs that are more deferrable.
 func (p *planner) repair() {
 	for _, s := range p.shards {
 		if reason := p.findCancelReason(s); reason != "" {
@@ -26,11 +26,16 @@ func (p *planner) repair() {
 			zones.add(n.Zone)
 		}
 	}
-	p.runWithFreedSlots(p.overdueSlots, func() {
-		for _, s := range p.listDegradedShards() {
-			p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
-		}
-	})
+	degraded := p.listDegradedShards()
+	for _, isDeferrable := range []bool{false, true} {
+		p.runWithFreedSlots(func(use slotUse) bool { return use.isOverdue || use.isDeferrable && !isDeferrable }, func() {
+			for _, s := range degraded {
+				if s.canDeferMoves() == isDeferrable {
+					p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
+				}
+			}
+		})
+	}
 	for _, s := range p.shards {
 		if !s.busy {
 			p.drain(s)
@@ -196,13 +201,17 @@ func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
 // other moves run. Those may remove their voters, and so end the snapshots that these send.
 func (p *planner) startRepair(s *shard, from, to *node, reason Reason) {
 	var source *node
-	if s.leader.getID() == s.Leader && s.leader.hasSendSlot() {
+	isLeaderStarved := s.hasStrongerSource(s.leader, from)
+	if s.leader.getID() == s.Leader && s.leader.hasSendSlot() && !isLeaderStarved {
 		source = s.leader
+	}
+	canSend := func(n *node) bool {
+		return n != from && n.hasSendSlot() && !s.isMovingTo(n) && !s.hasStrongerSource(n, from) &&
+			(n.getID() == s.Leader || n.Health == Live && (n.isHealthy() && n.overload == nil || isLeaderStarved) && s.hasCurrentReplica(n.getID()))
 	}
 	for _, candidates := range [][]*node{s.voters, s.leavingVoters} {
 		for _, n := range candidates {
-			if n != from && (source == nil || n.sendSlots < source.sendSlots) && n.hasSendSlot() && !s.isMovingTo(n) &&
-				(n.getID() == s.Leader || n.Health == Live && n.isHealthy() && n.overload == nil && s.hasCurrentReplica(n.getID())) {
+			if (source == nil || n.sendSlots < source.sendSlots) && canSend(n) {
 				source = n
 			}
 		}

@@ -139,3 +139,28 @@ func TestReliefTakesTheSlotsOfDeferrableMoves(t *testing.T) {
 		require.Equal(t, isDeferrable, hasMove)
 	}
 }
+
+func TestRepairWaitsForTheVoterThatIsNotStarved(t *testing.T) {
+	for starvedIndex, expectedSource := range []ids.NodeID{2, 0} {
+		m := newDegradedModel(8, 1000, 1000, 1000, 1000)
+		for index, n := range m.Nodes {
+			n.Load.CoreCount, n.Load.AvailableCoreCount = 4, map[bool]float64{false: 3, true: 1}[index == starvedIndex]
+		}
+		var sources []ids.NodeID
+		for _, action := range m.decide() {
+			if action.Reason == ReasonDeadNode {
+				sources = append(sources, action.Source)
+			}
+		}
+		require.Equal(t, []ids.NodeID{expectedSource, expectedSource}, sources)
+	}
+}
+
+func TestHotRepairTakesTheSlotsOfDeferrableOnes(t *testing.T) {
+	m := newDegradedModel(4, 1000, 1000, 1000, 30_000)
+	for index := range 2 {
+		m.beginMove(index, 3, 4)
+		m.Shards[index].Replicas[3].Deferrable = true
+	}
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 5, From: 3, To: 4, Reason: ReasonDeadNode}}, m.decide())
+}

@@ -198,3 +198,16 @@ func TestVoterIsRemovedOnlyIfTheOthersCanCommit(t *testing.T) {
 		require.Equal(t, test.isAllowed, err == nil, name)
 	}
 }
+
+func TestStarvedVoterIsNotTheSource(t *testing.T) {
+	starved, healthy := currentProgress, currentProgress
+	starved.CPUUtilization, starved.AvailableCoreCount = 0.15, 0.7
+	healthy.CPUUtilization, healthy.AvailableCoreCount = 0.45, 2.5
+	for expectedSource, progressByNode := range map[uint64]map[uint64]Progress{1: {1: healthy, 2: starved}, 2: {1: starved, 2: healthy}} {
+		f := startMove(t, 3)
+		require.NoError(t, f.applyMove(&peerpb.Move{Cancel: true}))
+		f.progressByNode = progressByNode
+		require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 3, ToNodeId: 4}))
+		require.Equal(t, expectedSource, f.Shard.FindReplicaOnNode(4).SourceReplicaId)
+	}
+}

@@ -18,6 +18,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 )
@@ -49,6 +50,8 @@ type Progress struct {
 	// SnapshotBytes is what the member has received of a running snapshot's SnapshotTotalBytes.
 	SnapshotBytes, SnapshotTotalBytes uint64
 	CPUUtilization                    float64
+	// AvailableCoreCount is that of the node's NodeLoad, or zero if it is unknown.
+	AvailableCoreCount float64
 }
 
 // DiskState orders a member's disk from the best to the worst.
@@ -114,19 +117,36 @@ func chooseSource(view View, replaced ids.ReplicaID, requestedNode ids.NodeID) i
 	if requested := view.Shard.FindReplicaOnNode(requestedNode); requested.IsVoter() {
 		return requested.ReplicaID()
 	}
-	sources := listSources(view.Shard, replaced)
-	if replaced == view.Self && len(sources) > 0 {
-		return slices.MinFunc(sources, func(a, b *pb.Replica) int {
-			return cmp.Compare(rankSource(view.GetProgress(a)), rankSource(view.GetProgress(b)))
-		}).ReplicaID()
+	sources := rankSources(view, listSources(view.Shard, replaced))
+	if len(sources) == 0 {
+		return view.Self
 	}
-	source, limit := view.Self, view.GetProgress(view.Shard.FindReplica(view.Self)).CPUUtilization-minCPUAdvantage
-	for _, member := range sources {
-		if progress := view.GetProgress(member); progress.IsCurrent && progress.CPUUtilization < limit {
-			source, limit = member.ReplicaID(), progress.CPUUtilization
+	if !slices.Contains(sources, view.Shard.FindReplica(view.Self)) {
+		return sources[0].ReplicaID()
+	}
+	limit := view.GetProgress(view.Shard.FindReplica(view.Self)).CPUUtilization - minCPUAdvantage
+	if progress := view.GetProgress(sources[0]); progress.IsCurrent && progress.CPUUtilization < limit {
+		return sources[0].ReplicaID()
+	}
+	return view.Self
+}
+
+// rankSources sorts voters, the best source first. It drops those with clearly less CPU than
+// a current one. Their utilization is low too, because other processes have their cores.
+func rankSources(view View, voters []*pb.Replica) []*pb.Replica {
+	var maxCoreCount float64
+	for _, voter := range voters {
+		if progress := view.GetProgress(voter); progress.IsCurrent || voter.ReplicaID() == view.Self {
+			maxCoreCount = max(maxCoreCount, progress.AvailableCoreCount)
 		}
 	}
-	return source
+	voters = slices.DeleteFunc(voters, func(voter *pb.Replica) bool {
+		return signals.GetCPURatio(view.GetProgress(voter).AvailableCoreCount, maxCoreCount) < 1
+	})
+	slices.SortStableFunc(voters, func(a, b *pb.Replica) int {
+		return cmp.Compare(rankSource(view.GetProgress(a)), rankSource(view.GetProgress(b)))
+	})
+	return voters
 }
 
 // listSources returns the voters other than replaced. A replica is also moved

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -101,15 +102,16 @@ func findLoser(previous, attempts []Attempt, duration time.Duration) ids.Replica
 	return 0
 }
 
-// listChallengers returns the voters that may race source, the best first. Each has applied the leader's recent entries, and is not recovering.
+// listChallengers returns the voters that may race source, the best first. Each has applied the
+// leader's recent entries, is not recovering, and does not have clearly less CPU than source.
 func listChallengers(view View, learner *pb.Replica, source ids.ReplicaID) []*pb.Replica {
-	challengers := slices.DeleteFunc(listSources(view.Shard, ids.ReplicaID(learner.ReplacesReplicaId)), func(voter *pb.Replica) bool {
+	var sourceCoreCount float64
+	if member := view.Shard.FindReplica(source); member != nil {
+		sourceCoreCount = view.GetProgress(member).AvailableCoreCount
+	}
+	return rankSources(view, slices.DeleteFunc(listSources(view.Shard, ids.ReplicaID(learner.ReplacesReplicaId)), func(voter *pb.Replica) bool {
 		progress := view.GetProgress(voter)
-		return voter.ReplicaID() == source || voter.Role == pb.Replica_ROLE_OUTGOING ||
+		return voter.ReplicaID() == source || voter.Role == pb.Replica_ROLE_OUTGOING || signals.GetCPURatio(progress.AvailableCoreCount, sourceCoreCount) < 1 ||
 			!progress.IsLive || !progress.HasResponded || progress.IsBehind || !progress.IsCurrent && progress.Lag > 0
-	})
-	slices.SortStableFunc(challengers, func(a, b *pb.Replica) int {
-		return cmp.Compare(rankSource(view.GetProgress(a)), rankSource(view.GetProgress(b)))
-	})
-	return challengers
+	}))
 }

@@ -99,6 +99,10 @@ func TestSourceIsNotChallenged(t *testing.T) {
 		"the other voter is missing": setProgress(func(p *Progress) { p.HasResponded = false }),
 		"the other voter recovers":   setProgress(func(p *Progress) { p.IsBehind = true }),
 		"the other voter lags":       setProgress(func(p *Progress) { p.IsCurrent, p.Lag = false, 1000 }),
+		"the other voter is starved": func(m *raceModel) {
+			setProgress(func(p *Progress) { p.AvailableCoreCount = 1 })(m)
+			m.progressByNode[1] = Progress{AvailableCoreCount: 3}
+		},
 	} {
 		m := newRaceModel(t, 360*mebibyte, map[ids.ReplicaID]float64{1: 4 * mebibyte})
 		change(m)

@@ -43,15 +43,16 @@ func (m *mover) getProgress(member *pb.Replica) membership.Progress {
 	if id == l.replica.id {
 		return membership.Progress{
 			IsLive: true, HasResponded: true, CPUUtilization: l.shared.Host.GetResourceSignals().CPUUtilization,
-			Disk: getDiskState(l.shared.HasFreeReserve(1), !l.shared.HasFreeReserve(AppendReserveShare)),
+			AvailableCoreCount: l.shared.Health.GetAvailableCoreCount(l.shared.NodeID),
+			Disk:               getDiskState(l.shared.HasFreeReserve(1), !l.shared.HasFreeReserve(AppendReserveShare)),
 		}
 	}
 	state := l.followers.get(id)
 	progress := membership.Progress{
 		IsLive: l.shared.Peers.IsLive(member.NodeID()), HasResponded: state.hasResponded, IsMissing: state.missingSince != 0,
 		IsCurrent: l.followers.isCurrent(id), Lag: l.group.commit - min(state.applied, l.group.commit),
-		CPUUtilization: state.usage.CPUUtilization,
-		Disk:           getDiskState(l.shared.Peers.HasDiskSpace(member.NodeID()), l.shared.Peers.IsDiskExhausted(member.NodeID())),
+		CPUUtilization: state.usage.CPUUtilization, AvailableCoreCount: l.shared.Health.GetAvailableCoreCount(member.NodeID()),
+		Disk: getDiskState(l.shared.Peers.HasDiskSpace(member.NodeID()), l.shared.Peers.IsDiskExhausted(member.NodeID())),
 	}
 	// Without any slack, no move would finish in a surge. A new leader has no earlier commit index.
 	recentCommit := cmp.Or(l.followers.recentTicks[currentLagTicks].commit, l.group.commit)
