@@ -78,3 +78,15 @@ func TestRepairEndsBeforeASlowMoveOfItsShard(t *testing.T) {
 		pulls.Release()
 	}, withNodeCount(5))
 }
+
+// The leader truncates its log up to the snapshot, and so past the entry that added the learner, at which Raft still probes.
+func TestLearnerContinuesFromALateSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(10 * time.Second)
+		offers := s.recordOffers()
+		s.startStalledMove(s.other, s.leader)
+		s.waitForVoters(s.leader, s.follower, s.spare)
+		s.ElementsMatch([]ids.NodeID{s.follower.ID, s.leader.ID}, listSenders(offers))
+	}, withNodeCount(4), withSlowSnapshots, withShortLog, withUniformDisks)
+}

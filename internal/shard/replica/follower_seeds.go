@@ -96,6 +96,19 @@ func (f *followers) receiveSeedReport(source ids.ReplicaID, report *peerpb.SeedR
 	}
 }
 
+// acknowledgeSeed continues from what a learner says it has applied, which is committed and durable. Raft still
+// probes at the entry that added the learner, and would send another snapshot if the log has been truncated past that.
+func (f *followers) acknowledgeSeed(id ids.ReplicaID) {
+	l, applied := f.leader, f.get(id).applied
+	if l.replica.applied.Shard.FindReplica(id).GetRole() != pb.Replica_ROLE_LEARNER || applied > l.group.commit || f.get(id).snapshot.transfer != nil {
+		return
+	}
+	first, _ := l.group.log.FirstIndex()
+	if progress := f.getProgress(id); progress.Match == 0 && progress.Next <= applied && uint64(applied)+1 >= first {
+		l.group.raft.ReportSnapshot(id, applied)
+	}
+}
+
 func (f *followers) advanceRace(learner *pb.Replica) {
 	l, id := f.leader, learner.ReplicaID()
 	r, state := l.replica, &f.get(id).snapshot

@@ -99,6 +99,9 @@ func (f *followers) observeResponse(sender ids.ReplicaID, envelope *peerpb.Raft)
 	state.unansweredSince = 0
 	state.mayLackEntries = messageType == raftpb.MsgHeartbeatResp && f.getProgress(sender).Match < l.group.lastIndex
 	state.usage.StoragePressure, state.usage.CPUUtilization = envelope.StoragePressure, envelope.CpuUtilization
+	if messageType == raftpb.MsgHeartbeatResp {
+		f.acknowledgeSeed(sender)
+	}
 
 	// Raft never lowers a match index within a term, so a follower that has
 	// lost acknowledged entries can catch up only in a new one.

@@ -146,6 +146,7 @@ func (l *leader) advancePipelines() {
 	} else {
 		l.clockGate.startTimeCheck()
 		l.lease.advance()
+		l.mover.advance()
 		l.proposeControl()
 		l.writes.proposeAndFetch()
 		l.expiries.advance()
@@ -220,7 +221,10 @@ func (l *leader) proposeControl() {
 		}
 		l.controls, l.controlBusy = l.controls[1:], false
 		l.holds.set(holdCutover, l.replica.applied.IsFrozen())
-		next.done(true)
+		// A new learner drops Raft's messages until such an entry has confirmed its leader, and then waits to be asked.
+		if next.done(true); l.replica.applied.Shard.IsMoving() {
+			l.group.raft.SendHeartbeats()
+		}
 		for l.holds.contains(holdCutover) && len(l.controls) > 0 {
 			l.controls[0].done(false)
 			l.controls = l.controls[1:]
@@ -240,7 +244,6 @@ func (l *leader) tick() {
 	l.transfer.tick()
 	l.coordinator.tick()
 	l.followers.tickSnapshots()
-	l.mover.tick()
 	l.load.tick()
 	l.replica.flowSignals.isUnavailable.Store(l.isUnavailable())
 	l.idleTicks++

@@ -107,7 +107,8 @@ func (m *mover) yieldToSplit() {
 	}
 }
 
-func (m *mover) tick() {
+// advance runs after each batch of tasks, so that no step of a move waits for a tick.
+func (m *mover) advance() {
 	l := m.leader
 	if !l.replica.applied.Shard.IsMoving() || len(l.controls) > 0 || !l.canPropose() {
 		return

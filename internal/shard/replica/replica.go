@@ -335,7 +335,10 @@ func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfCha
 		if report.Split != r.applied.Split || r.quiescent.Load() && r.GetStoragePressure() > 0 {
 			r.wake()
 		}
-		r.applied = report
+		hasNewDescriptor := report.Shard != r.applied.Shard
+		if r.applied = report; hasNewDescriptor {
+			r.seeder.startNamedSeeds()
+		}
 	}
 	r.group.raft.NotifyApplied(committed)
 	for len(r.waiters) > 0 && r.waiters[0].index <= r.applied.Entry.Index {

@@ -57,6 +57,12 @@ func (s *seeder) tick() {
 		}
 		return isObsolete
 	})
+	s.startNamedSeeds()
+}
+
+// startNamedSeeds starts the snapshots of which the descriptor names this replica as the source.
+func (s *seeder) startNamedSeeds() {
+	r := s.replica
 	for _, member := range r.applied.Shard.Replicas {
 		if ids.ReplicaID(member.SourceReplicaId) == r.id && s.findSeed(member.ReplicaID()) == nil && s.canSeed() {
 			s.startSeed(member)
