@@ -10,11 +10,12 @@ import (
 // See journal/gathering-under-saturation.md.
 const (
 	minSaturationDelay, maxSaturationDelay = 50 * time.Millisecond, 100 * time.Millisecond
-	// The delay doubles with each sample from saturatedUtilization on. Below idleUtilization, it loses
-	// 1/decayDivisor, unless requests would wait in a backlog anyway.
-	saturatedUtilization, idleUtilization, decayDivisor = 0.85, 0.75, 4
+	// The delay doubles with each sample that has a backlog and busyUtilization. It loses 1/decayDivisor
+	// with each that has no backlog, unless the cores have fullUtilization even so.
+	busyUtilization, fullUtilization, decayDivisor = 0.75, 0.95, 4
 	// Below minFrameRate a second for each core, or from maxFrameRequests in a frame, frames are not what takes the CPU.
-	minFrameRate, maxFrameRequests = 1000, 8
+	// Gathering itself divides that rate, so it continues down to minGatheredFrameRate.
+	minFrameRate, minGatheredFrameRate, maxFrameRequests = 5000, 1000, 8
 )
 
 // saturationDelay is the client delay that a lack of CPU calls for. One goroutine at a time calls addSample.
@@ -26,13 +27,13 @@ type saturationDelay struct {
 
 func (s *saturationDelay) addSample(coreUtilization float64, hasBacklog bool, coreCount int, interval time.Duration) {
 	frameCount, requestCount, delay := s.frameCount.Swap(0), s.requestCount.Swap(0), time.Duration(s.delay.Load())
-	hasManyFrames := float64(frameCount) >= minFrameRate*float64(coreCount)*interval.Seconds()
+	frameRate := float64(frameCount) / float64(coreCount) / interval.Seconds()
 	switch {
-	case coreUtilization < idleUtilization && !hasBacklog || !hasManyFrames:
+	case !hasBacklog && coreUtilization < fullUtilization || frameRate < minGatheredFrameRate:
 		if delay -= delay / decayDivisor; delay < minSaturationDelay/4 {
 			delay = 0
 		}
-	case coreUtilization >= saturatedUtilization && requestCount < maxFrameRequests*frameCount:
+	case hasBacklog && coreUtilization >= busyUtilization && frameRate >= minFrameRate && requestCount < maxFrameRequests*frameCount:
 		delay = min(max(2*delay, minSaturationDelay), maxSaturationDelay)
 	}
 	s.delay.Store(int64(delay))

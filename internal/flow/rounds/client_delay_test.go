@@ -24,11 +24,11 @@ func (s loadSample) recordOn(pacer *Pacer, sampleCount int) time.Duration {
 	return pacer.GetClientDelay()
 }
 
-func TestClientsGatherOnlyIfSmallFramesSaturateTheCores(t *testing.T) {
-	require.Equal(t, minSaturationDelay, loadSample{1, false, 5000, 1}.recordOn(NewPacer(1), 1))
-	require.Equal(t, maxSaturationDelay, loadSample{1, false, 5000, 1}.recordOn(NewPacer(1), 8))
+func TestClientsGatherOnlyIfSmallFramesAddToABacklog(t *testing.T) {
+	require.Equal(t, minSaturationDelay, loadSample{1, true, 5000, 1}.recordOn(NewPacer(1), 1))
+	require.Equal(t, maxSaturationDelay, loadSample{1, true, 5000, 1}.recordOn(NewPacer(1), 8))
 	for name, sample := range map[string]loadSample{
-		"idle cores": {0.8, false, 5000, 1}, "stalled shard": {0.3, true, 5000, 1}, "large frames": {1, false, 2000, 14}, "few frames": {1, true, 100, 1},
+		"no backlog": {1, false, 5000, 1}, "stalled shard": {0.3, true, 5000, 1}, "large frames": {1, true, 2000, 14}, "few frames": {1, true, 500, 1},
 	} {
 		require.Zero(t, sample.recordOn(NewPacer(1), 8), name)
 	}
