@@ -7,7 +7,7 @@
 import { onAbort } from "./abort.js";
 import { checkTimeout, newArgumentError } from "./arguments.js";
 import type { Connection } from "./connection.js";
-import { encodeBody, type RequestKind } from "./encoding.js";
+import { encodeBody, type RequestKind, SCAN } from "./encoding.js";
 import { createWithoutStack, RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
 import { ConnectionPool, MAX_UNAVAILABLE_MS, type PoolListener } from "./pool.js";
 import * as pb from "./protocol.js";
@@ -18,8 +18,13 @@ import { ClusterClock, createClientHigh, SequenceWindow, TIME_QUERY_DEADLINE_MIC
 const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_PENDING_COUNT = 131_072;
 const MAX_PENDING_BYTES = 256 << 20;
+/** It extends both limits by more than a connection holds. */
+const RESERVE_FACTOR = 1.125;
 /** No valid request is larger, and one beyond a node's limit on messages would end the whole stream. */
 const MAX_REQUEST_BYTES = 8 << 20;
+/** A node queues writes of this size apart from smaller ones. */
+const MIN_LARGE_WRITE_BYTES = 16 << 10;
+const CLASS_COUNT = 4;
 const MIN_BACKOFF_MS = 10;
 /** It is short, because it adds to the pause after a leader fails. */
 const MAX_BACKOFF_MS = 200;
@@ -47,11 +52,17 @@ function getReason(failure: pb.Failure | undefined): RejectionReason {
   return failure?.snapshotLost ? "snapshotLost" : (REASONS.get(failure?.reason) ?? "unavailable");
 }
 
+/** Returns the class in which a shard queues the request: small writes, large writes, gets or scans. */
+function getClassIndex(kind: RequestKind<never>, byteCount: number): number {
+  if (kind.writeIdFieldNumber) return byteCount < MIN_LARGE_WRITE_BYTES ? 0 : 1;
+  return kind === SCAN ? 3 : 2;
+}
+
 /** Resolves with a response that is applied or a conflict. The timeout counts from `start`, a value of performance.now(). */
 export type Execute = <Body>(kind: RequestKind<Body>, request: Body, options: CallOptions, start?: number) => Promise<pb.Response>;
 
 /**
- * The requests that wait for the same shards. Each flow has a client ID, because a shard keeps
+ * The requests of one class that wait for the same shards. Each flow has a client ID, because a shard keeps
  * all results from an ID's watermark on, which one write that waits for another shard would hold back.
  */
 class Flow {
@@ -211,9 +222,9 @@ export class Dispatcher implements PoolListener<Call> {
     const body = encodeBody(kind, request);
     const firstKey = toComparable(kind.getFirstKey(request));
     const operations = kind.listOperations?.(request);
-    const flowIndex = operations ? this.#shards.getFlowIndex(firstKey, operations) : 0;
+    const flowIndex = (operations ? this.#shards.getFlowIndex(firstKey, operations) : 0) * CLASS_COUNT + getClassIndex(kind, body.length);
     return new Promise((resolve, reject) => {
-      this.#checkAdmission(body.length, signal);
+      this.#checkAdmission(body.length, firstKey, flowIndex, signal);
       const call = new Call(kind, body, firstKey, flowIndex, start ?? performance.now(), checkTimeout(timeoutMs), resolve, reject);
       const remainingMs = start === undefined ? timeoutMs : Math.ceil(call.deadline - performance.now());
       if (remainingMs < 1) throw new RejectedError("unavailable", `timed out after ${timeoutMs} ms`);
@@ -231,13 +242,15 @@ export class Dispatcher implements PoolListener<Call> {
     if (now - (flow.unavailableSince ??= now) > MAX_UNAVAILABLE_MS) this.pool.recordStall();
   }
 
-  #checkAdmission(byteCount: number, signal: AbortSignal | undefined): void {
+  #checkAdmission(byteCount: number, firstKey: string, flowIndex: number, signal: AbortSignal | undefined): void {
     if (signal !== undefined && !(signal instanceof AbortSignal)) throw newArgumentError("signal", signal, "an AbortSignal");
     if (signal?.aborted) throw new RejectedError("unavailable", "aborted by the signal");
     if (this.pool.isClosed) throw newClosedError();
     if (byteCount > MAX_REQUEST_BYTES)
       throw new RejectedError("invalid", `the request encodes to ${byteCount} bytes; the limit is 4 MiB of keys and values`);
-    if (this.#pendingCount >= MAX_PENDING_COUNT || this.#pendingBytes + byteCount > MAX_PENDING_BYTES) {
+    // The limits have a reserve for flows without a backlog, so that one shard cannot exclude the others.
+    const factor = this.#shards.findShard(firstKey).flows[flowIndex]?.queue.size ? 1 : RESERVE_FACTOR;
+    if (this.#pendingCount >= factor * MAX_PENDING_COUNT || this.#pendingBytes + byteCount > factor * MAX_PENDING_BYTES) {
       throw new RejectedError("overloaded", `the client has ${this.#pendingCount} pending requests, with ${this.#pendingBytes} bytes`);
     }
   }

@@ -24,7 +24,7 @@ export interface Shard<Flow> {
   readonly id: bigint;
   readonly generation: bigint;
   readonly routing: Uint8Array;
-  /** By the result of getFlowIndex. They outlast a change of the generation. */
+  /** By the result of getFlowIndex and the class. They outlast a change of the generation. */
   readonly flows: (Flow | undefined)[];
 }
 

@@ -128,6 +128,24 @@ test("writes that wait for one shard hold neither the slots nor the watermark of
   }
 });
 
+test("a backlog of large writes neither delays nor excludes other requests", async (context) => {
+  const node = await startNode(context, ({ txn }) => (txn?.mutations?.[0]?.key?.at(0) === "b".charCodeAt(0) ? "ignore" : APPLIED));
+  node.routes = [newRoute(2n, 5n, "", "m"), newRoute(3n, 6n, "m", "")];
+  const store = await connectToNodes(context, [node]);
+  const controller = new AbortController();
+  const value = Buffer.alloc(1_000_000);
+  const putLarge = (): Promise<unknown> => store.put("backlog", value, { signal: controller.signal, timeoutMs: 60_000 });
+  const settled = Promise.allSettled(Array.from({ length: 268 }, putLarge));
+  try {
+    await assert.rejects(putLarge(), { reason: "overloaded" });
+    await store.put("hold", "");
+    await store.put("other shard", value);
+  } finally {
+    controller.abort();
+    await settled;
+  }
+});
+
 test("the highest generation owns each key, in any order of the routes", () => {
   const routes = [
     newRoute(2n, 1n, "", ""),
