@@ -77,7 +77,7 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	var node *Node
 	if call.isDirect = s.grant.allowsLeader(leader, now); call.isDirect {
 		node = s.findMember(call.route, leader, now)
-		if leader.IsReady() && leader.isBypassed(now) {
+		if leader.IsReady() && leader.isDetoured(now) {
 			// Only some requests ask for its successor. A route in each response would fill a link that both paths share.
 			if call.isDirect = now >= leader.nextRouteRequestTime; call.isDirect {
 				leader.nextRouteRequestTime = now + s.GetPingDelay()/4
@@ -103,7 +103,7 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 
 // findMember returns the leader, or else another replica, which hears of a new leader first. It may return nil.
 func (s *Selector) findMember(route *pb.Route, leader *Node, now time.Duration) *Node {
-	if leader.isUsable(route.GetShard().ShardID(), leaderAvoidDuration, now) {
+	if leader.IsReady() && !leader.isDetoured(now) && !leader.hasFailedShard(route.GetShard().ShardID(), leaderAvoidDuration, now) {
 		return leader
 	}
 	if leader.canDial(now) && s.grant.grantedCount >= minDirectRequests {
@@ -177,11 +177,12 @@ func findUsable(nodes []*Node, shard ids.ShardID, now time.Duration) *Node {
 
 // isUsable accepts a nil n.
 func (n *Node) isUsable(shard ids.ShardID, avoidDuration, now time.Duration) bool {
-	if !n.IsReady() || n.isBypassed(now) {
-		return false
-	}
+	return n.IsReady() && !n.isBypassed(now) && !n.hasFailedShard(shard, avoidDuration, now)
+}
+
+func (n *Node) hasFailedShard(shard ids.ShardID, avoidDuration, now time.Duration) bool {
 	failures, hasFailed := n.shardFailures[shard]
-	return !hasFailed || now-failures.lastTime >= avoidDuration
+	return hasFailed && now-failures.lastTime < avoidDuration
 }
 
 // failureSeries is a node's failures of one shard since it last served that. It may reach one leader and not another.
@@ -244,8 +245,11 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 
 // RecordUnavailable notes that call's node reached no leader, or did not answer.
 func (s *Selector) RecordUnavailable(call *Call, now time.Duration) {
-	if !s.hasNodeBeenElected(call) {
-		call.failedNode = call.Node.getPrimary()
+	// A detour already avoids the leader, and ends when its path works again.
+	node := call.Node.getPrimary()
+	isDetoured := call.isDirect && node == s.getLeader(call.route) && node.isDetoured(now)
+	if !isDetoured && !s.hasNodeBeenElected(call) {
+		call.failedNode = node
 		call.failedNode.recordShardFailure(call.GetShardID(), now)
 	}
 }

@@ -98,10 +98,18 @@ func (s *Selector) repairHomes(now time.Duration) {
 		if node.failureCount == 0 {
 			workingCount++
 		}
-		if node.canDial(now) {
+		if node.canDial(now) && (len(s.ready) < homeCount || now >= node.getHomeRedialTime()) {
 			s.dials.planDial(node, now+s.drawDuration(homeDialSpread))
 		}
 	}
+}
+
+// getHomeRedialTime returns when a client that has other homes next tries n. All clients of a lost zone do that.
+func (n *Node) getHomeRedialTime() time.Duration {
+	if n.failureCount <= 1 {
+		return 0
+	}
+	return n.redialTime + homeRepairDelay<<min(n.failureCount-1, maxDoublings)
 }
 
 // appendGateways appends the connected nodes that may forward any request: the ranked

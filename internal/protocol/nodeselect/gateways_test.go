@@ -132,3 +132,23 @@ func TestLargeWritesOfBusyClientHaveTheirOwnConnection(t *testing.T) {
 	require.Same(t, primary, sendWrite(100_000).primary)
 	require.Same(t, primary, sendWrite(100))
 }
+
+func TestHomeThatStaysDownIsRedialedLessAndLessOften(t *testing.T) {
+	f, first, _ := newHomeFixture(t)
+	f.MarkFailed(first, f.now)
+	redialCount := 0
+	for end := f.now + 5*time.Minute; f.now < end; f.now += 100 * time.Millisecond {
+		f.serve(f.send("a").Node)
+		for _, node := range f.TakeDials(f.now) {
+			if node == first {
+				redialCount++
+				f.MarkFailed(node, f.now)
+			} else {
+				f.MarkReady(node, Greeting{NodeID: parseID(node), Release: ids.CurrentRelease}, f.now)
+			}
+		}
+	}
+	require.InDelta(t, 9, redialCount, 1)
+	_, call := f.runLoad(10, time.Minute)
+	require.Same(t, first, call.Node, "after its return")
+}

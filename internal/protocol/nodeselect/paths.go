@@ -138,6 +138,9 @@ func (s *Selector) countAnswered(node *Node, isPong bool, now time.Duration) {
 		if s.isBusy() && now-path.pingTime >= s.GetPingDelay()/4 {
 			path.nextPingTime = path.pingTime + s.GetPingDelay()
 		}
+		if path.isOvertaken {
+			node.detour.endTime = max(node.detour.endTime, now)
+		}
 		path.pongTime, path.roundTrip, path.pingTime, path.isOvertaken = now, now-path.pingTime, 0, false
 	}
 	if path.answeredCount == path.sentCount {
@@ -277,6 +280,7 @@ func (s *Selector) leavePath(node *Node, now time.Duration) {
 		node = node.getPrimary()
 		node.bypassedUntil = now + node.bypasses.scaleDuration(2*s.options.AttemptTimeout, now)
 		node.bypasses.recordEvent(now)
+		node.detour.begin(s.options.AttemptTimeout, now)
 	}
 }
 

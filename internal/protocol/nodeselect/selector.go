@@ -53,6 +53,7 @@ type Node struct {
 	// These outlast a connection, because the next would use the same link.
 	closures, bypasses backoff
 	bypassedUntil      time.Duration
+	detour             leaderDetour
 	// isWatched says that the node is in pathWatcher.nodes.
 	isWatched bool
 	nodeState
