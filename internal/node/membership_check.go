@@ -150,9 +150,13 @@ func (c *membershipCheck) addAnswer(from ids.NodeID, reply *peerpb.Ping, isSende
 	}
 }
 
-// getServingReplica returns the local replica of shard, or nil. It withholds an unconfirmed node's sole voter, which needs no message to serve.
+// getServingReplica returns the local replica of shard, or nil. It withholds an unconfirmed node's sole voter, which needs no message to serve,
+// and a stuck replica, whose View is stale and which would hold every request.
 func (n *Node) getServingReplica(shard ids.ShardID) *replica.Replica {
 	r := n.replicas.get(shard)
+	if r != nil && r.IsStuck() {
+		return nil
+	}
 	if r != nil && recovery.IsSoleVoter(r.View().Shard, r.ID()) {
 		if n.membership.detectPause(); n.membership.isUnconfirmed.Load() {
 			return nil

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 // startHolds sends holds with ttl, which may be zero, at the given mean interval, through gateway, until *isStopped.
@@ -78,18 +76,11 @@ func TestFollowerThatCannotHearAnIdleLeaderDoesNotDeposeIt(t *testing.T) {
 func TestLeaderWithAStuckQueueIsReplacedThoughItsNodeIsLive(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.RunFor(3 * time.Second)
-		// The callback of a command runs on the Raft queue.
-		isStuck := true
-		s.leader.SendCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}}},
-			func(*peerpb.CommandResult) {
-				for isStuck && s.leader.running.process.Sleep(time.Millisecond) {
-					continue
-				}
-			})
+		release := s.stallRaftQueue()
 		start := s.Elapsed()
 		s.waitForLeader(s.parentID, s.follower, s.other)
 		s.Less(s.Elapsed()-start, time.Second)
-		isStuck = false
+		release()
 	})
 }
 

@@ -54,6 +54,8 @@ type call struct {
 	rejectedRoute  *pb.Route
 	// cost is the credit that the call takes. It is zero until the call joins a flow.
 	cost int32
+	// recallIndex is the call's slot in localForward.recallable, or -1.
+	recallIndex int32
 	// localForward is set while a leader on this node holds the call with credit.
 	localForward *localForward
 	// creditWait is the call's total time in the queues of flows, during which it had a leader. It joined the last at queueTime.
@@ -105,9 +107,9 @@ func (c *call) DeferUnlessRoom() bool {
 	if c.hasRoom() {
 		return false
 	}
-	c.isDeferred = true
-	c.returnLocalCredit(false)
-	c.gateway.waiting.add([]replica.Call{c}, false)
+	if c.isDeferred = true; c.returnLocalCredit(false) {
+		c.gateway.waiting.add([]replica.Call{c}, false)
+	}
 	return true
 }
 
@@ -152,8 +154,7 @@ func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
 func (c *call) SetWrite(write *kv.PreparedWrite) { c.write = write }
 
 func (c *call) Respond(response *pb.Response) {
-	c.returnLocalCredit(response.Failure.IsShardOverload())
-	if !response.Failure.IsLocked() || !c.waitForLocks(response) {
+	if c.returnLocalCredit(response.Failure.IsShardOverload()) && (!response.Failure.IsLocked() || !c.waitForLocks(response)) {
 		c.sendResponse(response)
 	}
 }
@@ -168,8 +169,9 @@ func (c *call) sendResponse(response *pb.Response) {
 
 func (c *call) RespondPlain(plain kv.PlainResponse) {
 	if responder, ok := c.responder.(PlainResponder); ok && c.routes == nil && c.advice == nil {
-		c.returnLocalCredit(false)
-		responder.RespondPlain(c.ID, plain)
+		if c.returnLocalCredit(false) {
+			responder.RespondPlain(c.ID, plain)
+		}
 	} else {
 		response := &pb.Response{}
 		plain.FillResponse(response)
@@ -178,9 +180,10 @@ func (c *call) RespondPlain(plain kv.PlainResponse) {
 }
 
 func (c *call) Reroute() {
-	c.returnLocalCredit(false)
-	c.checkSlowNode()
-	c.gateway.waiting.add([]replica.Call{c}, true)
+	if c.returnLocalCredit(false) {
+		c.checkSlowNode()
+		c.gateway.waiting.add([]replica.Call{c}, true)
+	}
 }
 
 // RerouteAsLarge moves the call to this node's flow of large writes, so that it holds no credit of small ones.

@@ -85,6 +85,7 @@ type Gateway struct {
 	Options
 	waiting    waitQueue
 	forwarder  forwarder
+	held       heldForwards
 	searches   searchLimiter
 	replies    replySender
 	credits    credit.Budget
@@ -202,6 +203,7 @@ func (g *Gateway) Tick() {
 	g.forwarder.expire()
 	g.forwarder.redirectSilentResolutions()
 	g.forwarder.failUnreachableCalls()
+	g.recallAbandonedCalls()
 	g.searches.removeEnded(g.Runtime.Elapsed())
 	g.FanIn.Tick(g.Runtime.Elapsed())
 }

@@ -25,6 +25,10 @@ type localForward struct {
 
 	callCount, cost            int
 	pendingCount, refusalCount atomic.Int32
+	// recallable is nil, or has a slot for each call. Whoever empties a call's slot answers it.
+	recallable []atomic.Pointer[call]
+	// deposedTime is when the gateway's tick first found that local no longer leads, or zero.
+	deposedTime time.Duration
 }
 
 // submitBatches is sendBatches for a leader on this node.
@@ -58,25 +62,43 @@ func (f *forwarder) trackLocalCalls(local *replica.Replica, next batch, now time
 			Source: credit.Source{Sender: next.flow.node, Shard: next.flow.shard}, InFlightCost: next.inFlightCost,
 			SenderWait: now - deadline.Arrival, Timeout: time.Duration(deadline.GetRemainingMs(now)) * time.Millisecond,
 		}
-		for _, element := range calls[:count] {
+		for index, element := range calls[:count] {
 			c := element.(*call)
-			c.localForward, pending.cost = pending, pending.cost+int(c.cost)
+			if c.localForward, c.recallIndex, pending.cost = pending, -1, pending.cost+int(c.cost); c.isRecallable() {
+				if pending.recallable == nil {
+					pending.recallable = make([]atomic.Pointer[call], count)
+				}
+				c.recallIndex = int32(index)
+				pending.recallable[index].Store(c)
+			}
+		}
+		if pending.recallable != nil {
+			f.gateway.held.add(pending)
 		}
 		calls = calls[count:]
 	}
 }
 
 // returnLocalCredit follows the call's departure from a local leader. It does nothing unless the call holds credit.
-func (c *call) returnLocalCredit(isRefused bool) {
+// If it returns false, the call has been recalled and answered, and must be dropped.
+func (c *call) returnLocalCredit(isRefused bool) bool {
 	pending := c.localForward
 	if pending == nil {
-		return
+		return true
+	}
+	if c.recallIndex >= 0 && pending.recallable[c.recallIndex].Swap(nil) == nil {
+		return false
 	}
 	if c.localForward = nil; isRefused {
 		pending.refusalCount.Add(1)
 	}
-	if pending.pendingCount.Add(-1) == 0 {
-		pending.returnCredit()
+	pending.finishCall()
+	return true
+}
+
+func (l *localForward) finishCall() {
+	if l.pendingCount.Add(-1) == 0 {
+		l.returnCredit()
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 // A leader whose Raft queue is stuck wakes its followers each stuckTicks.
 const stuckTicks = 3
 
+// minStuckDuration is about as long as an election takes to replace a silent leader.
+const minStuckDuration = 12 * TickInterval
+
 // leaderWatchTicks is how long a follower watches its leader's node after a request. A failure shows only at
 // the next ping, so every follower must watch for that much longer to notice one within quiesceTicks.
 const leaderWatchTicks = quiesceTicks + int32(peers.WatchedPingInterval/TickInterval)
@@ -30,6 +33,12 @@ func (r *Replica) Tick() {
 	} else if count%stuckTicks == 0 && r.View().IsLeader && r.shared.Peers.GetTimeoutExtension(0) <= time.Duration(count)*TickInterval {
 		r.sendWakes(&peerpb.Wake{}) // Its node answers pings, so a quiescent follower would wait for ever.
 	}
+}
+
+// IsStuck reports whether the Raft queue has run no tick for so long that other voters replace a leader.
+func (r *Replica) IsStuck() bool {
+	duration := time.Duration(r.unservedTicks.Load()) * TickInterval
+	return duration > minStuckDuration && len(r.View().Shard.GetReplicas()) > 1 && duration > minStuckDuration+r.shared.Peers.GetTimeoutExtension(0)
 }
 
 // NeedsTicks reports whether the replica has a timer that runs.

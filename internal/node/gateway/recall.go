@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// A replica whose tasks are stuck, as on a disk that hangs, loses its leadership but returns no call. Its node
+// still answers pings, so no client leaves. The gateway therefore ends those calls, as it does forwards to a deposed peer.
+
+var heldByFormerLeader = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's former leader on this node did not answer"}
+
+// heldForwards has the unfinished localForwards whose calls can be recalled.
+type heldForwards struct {
+	mu       sync.Mutex
+	forwards []*localForward
+}
+
+// isRecallable reports whether the call's sender starts again elsewhere, as a coordinator and a client
+// that keeps routes do. Any other would lose a result that may only be late.
+func (c *call) isRecallable() bool {
+	return c.forwarder == 0 && (c.Generation != 0 || c.message != nil && c.message.IsTxnStep())
+}
+
+func (h *heldForwards) add(pending *localForward) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.forwards = append(h.forwards, pending)
+}
+
+// recallAbandonedCalls ends the late calls of the local replicas that no longer lead.
+func (g *Gateway) recallAbandonedCalls() {
+	var abandoned []*localForward
+	h, now := &g.held, g.Runtime.Elapsed()
+	h.mu.Lock()
+	h.forwards = slices.DeleteFunc(h.forwards, func(pending *localForward) bool {
+		if pending.pendingCount.Load() == 0 {
+			return true
+		}
+		isAbandoned := pending.checkAbandoned(now)
+		if isAbandoned {
+			abandoned = append(abandoned, pending)
+		}
+		return isAbandoned
+	})
+	h.mu.Unlock()
+	for _, pending := range abandoned {
+		pending.recallCalls()
+	}
+}
+
+// checkAbandoned gives a replica that works silenceTimeout to return the calls by itself.
+func (l *localForward) checkAbandoned(now time.Duration) bool {
+	if now-l.time < leaderSilenceTimeout-silenceTimeout || l.local.View().IsLeader && !l.local.IsStuck() {
+		l.deposedTime = 0
+	} else if l.deposedTime == 0 {
+		l.deposedTime = now
+	}
+	return l.deposedTime != 0 && now-l.deposedTime >= silenceTimeout
+}
+
+// recallCalls reads only the fields of a call that no replica changes, because the replica may wake at any moment.
+func (l *localForward) recallCalls() {
+	outcome := pb.Outcome_OUTCOME_REJECTED
+	if l.flow.class.IsWrite() {
+		outcome = pb.Outcome_OUTCOME_UNKNOWN
+	}
+	for index := range l.recallable {
+		if c := l.recallable[index].Swap(nil); c != nil {
+			l.finishCall()
+			c.responder.Respond(&pb.Response{Id: c.ID, Outcome: outcome, Failure: heldByFormerLeader})
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/node/fanin"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// stallRaftQueue uses the callback of a command, which runs on the leader's Raft queue.
+func (s *scenario) stallRaftQueue() (release func()) {
+	isStuck := true
+	s.leader.SendCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}}},
+		func(*peerpb.CommandResult) {
+			for isStuck && s.leader.running.process.Sleep(time.Millisecond) {
+				continue
+			}
+		})
+	return func() { isStuck = false }
+}
+
+// The stuck leader's node answers pings, and is the home of a third of the clients.
+func TestRequestsLeaveStuckReplicaOfTheirGateway(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario) func(){
+		"Raft queue": (*scenario).stallRaftQueue,
+		"disk":       func(s *scenario) func() { return s.leader.Stall("") },
+	}, func(s *scenario, stall func(*scenario) func()) {
+		isStopped, requestCount, maxLatency := false, 0, time.Duration(0)
+		for range 12 {
+			client := s.NewSelectingClient()
+			s.repeat(100*time.Millisecond, &isStopped, func() {
+				key, start := fmt.Sprint("key", requestCount, "#"), s.Elapsed()
+				begun := s.History.Begin([]*pb.Request{NewIncrement(key), NewGet(key)}[s.Rand().IntN(2)])
+				requestCount++
+				client.retry(begun.Request, requestTimeout, func(response *pb.Response) {
+					begun.Finish(response)
+					maxLatency = max(maxLatency, s.Elapsed()-start)
+				})
+			})
+		}
+		s.RunFor(2 * time.Second)
+		release := stall(s)
+		s.RunFor(3 * time.Second)
+		isStopped = true
+		release() // The replica then answers the calls that were recalled.
+		s.RunFor(time.Second)
+		s.Less(maxLatency, 1300*time.Millisecond)
+	}, withUniformDisks, withNodeOptions(func(options *node.Options) { options.FanInConfig = fanin.Config{MaxDirectClients: 0.01} }))
+}
