@@ -231,3 +231,19 @@ func listRequests(forward *peerpb.Forward) (requests []*pb.Request) {
 	}
 	return requests
 }
+
+func TestHomeClientsLeaveVoterWhileItIsStarvedOfCPU(t *testing.T) {
+	t.Parallel()
+	s := startRelayedSale(t)
+	voter := s.ListFollowers(splitKey)[0]
+	s.SetCapacity(Capacity{CPUBytesPerSecond: 1 << 30})
+	initialCount := s.countWritesTo(voter, 2*time.Second)
+	voter.ForeignCPUShare = 0.7
+	require.Zero(t, s.measure(time.Second).dialCount)
+	require.Less(t, s.countWritesTo(voter, 6*time.Second), initialCount/4, "in three times as long")
+	voter.ForeignCPUShare, s.interval = 0, calmInterval
+	require.Zero(t, s.measure(9*time.Second).dialCount)
+	require.Positive(t, s.countWritesTo(voter, 2*time.Second))
+	require.Zero(t, voter.Node().FanIn().GetAdvice().LeaderRate)
+	s.Check()
+}

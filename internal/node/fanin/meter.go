@@ -8,6 +8,7 @@ package fanin
 
 import (
 	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	decayTime      = time.Second
 	// nodeListLifetime spares each handshake a listing of the registry.
 	nodeListLifetime = time.Second
+	// starvationMemory keeps clients away through a short pause of the competing load.
+	starvationMemory = 3 * time.Second
 )
 
 // Config holds the thresholds, which tests lower. A zero field means its default.
@@ -51,6 +54,8 @@ type Meter struct {
 	sampleTime, listTime     time.Duration
 	// calmDuration is for how long advisable requests have been too few for relays.
 	calmDuration time.Duration
+	// starvedUntil holds a time.Duration.
+	starvedUntil atomic.Int64
 
 	nodes       atomic.Pointer[[]*pb.Node]
 	advice      atomic.Pointer[Advice]
@@ -86,6 +91,12 @@ func (m *Meter) CountLed(requestCount, advisableCount int) {
 	m.advisable.count.Add(int64(advisableCount))
 }
 
+// ReportStarvation sends the node's clients to their other homes, because it has far less CPU than its peers.
+// Any node can forward, and only this one can do its replicas' work.
+func (m *Meter) ReportStarvation(now time.Duration) {
+	m.starvedUntil.Store(int64(now + starvationMemory))
+}
+
 // GetAdvice returns what the node tells all of its clients.
 func (m *Meter) GetAdvice() Advice { return *m.advice.Load() }
 
@@ -105,6 +116,10 @@ func (m *Meter) Tick(now time.Duration) {
 	advice := &Advice{MinDirectRate: uint32(min(clusterRate/m.config.MaxDirectClients, batchingRate))}
 	if ledRate := m.led.takeSample(interval); ledRate >= m.config.SurgeRate {
 		advice.LeaderRate = uint32(ledRate)
+	}
+	if now < time.Duration(m.starvedUntil.Load()) {
+		// The few requests that it still receives say nothing about the cluster's rate.
+		advice = &Advice{MinDirectRate: batchingRate, LeaderRate: math.MaxUint32}
 	}
 	m.advice.Store(advice)
 	m.updateRelayAdvice(interval)
