@@ -67,8 +67,10 @@ type pathState struct {
 	// pongTime and roundTrip are those of the last ping or handshake that was answered.
 	pongTime, roundTrip time.Duration
 	lastCheckTime       time.Duration
-	loss                lossMeter
-	queueingDelay       time.Duration
+	// leaveTime is when a detour began, until all that was sent before it has crossed the link. Otherwise it is zero.
+	leaveTime     time.Duration
+	loss          lossMeter
+	queueingDelay time.Duration
 	// hasPromptAlternative says that the ping that overtook this one met no queue.
 	isOvertaken, hasPromptAlternative bool
 }
@@ -138,8 +140,8 @@ func (s *Selector) countAnswered(node *Node, isPong bool, now time.Duration) {
 		if s.isBusy() && now-path.pingTime >= s.GetPingDelay()/4 {
 			path.nextPingTime = path.pingTime + s.GetPingDelay()
 		}
-		if path.isOvertaken {
-			node.detour.endTime = max(node.detour.endTime, now)
+		if path.pingTime >= path.leaveTime {
+			s.recordDrained(node, now)
 		}
 		path.pongTime, path.roundTrip, path.pingTime, path.isOvertaken = now, now-path.pingTime, 0, false
 	}
@@ -149,6 +151,7 @@ func (s *Selector) countAnswered(node *Node, isPong bool, now time.Duration) {
 	switch path.answeredCount, path.silenceStart = path.answeredCount+1, now; {
 	case path.answeredCount == path.sentCount:
 		path.markTime, path.silenceStart = 0, 0
+		s.recordDrained(node, now)
 	case path.answeredCount >= path.markCount:
 		path.markCount, path.markTime = path.sentCount, now
 	}
@@ -280,7 +283,7 @@ func (s *Selector) leavePath(node *Node, now time.Duration) {
 		node = node.getPrimary()
 		node.bypassedUntil = now + node.bypasses.scaleDuration(2*s.options.AttemptTimeout, now)
 		node.bypasses.recordEvent(now)
-		node.detour.begin(s.options.AttemptTimeout, now)
+		s.beginDetour(node, now)
 	}
 }
 
