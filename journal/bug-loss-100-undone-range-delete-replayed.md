@@ -4,8 +4,6 @@
 
 **Cause.** The check used the partition of the idempotency row, which for a range delete is only that of its first key.
 
-**Fix.** It uses the request's range.
+**Fix.** The check uses the deleted part. A split can separate the row from those keys, so the replay [asks their shards](bug-loss-83-undone-write-replayed.md#results-that-lie-outside-the-prefixes). It compares the result's version, because a replay renews the row's.
 
-**Limit.** If a split has since separated the row from the restored keys, the row's shard knows of no restore, and the retry still replays. `TestKnownBugRetryOfPartlyUndoneRangeDeleteReplaysAfterSplit` shows it.
-
-**Test.** `TestRetryOfRangeDeleteThatPrefixRestoreHasPartlyUndoneIsRejected`.
+**Tests.** `TestRetryOfRangeDeleteThatPrefixRestoreHasPartlyUndoneIsRejected` and `TestRetryOfPartlyUndoneRangeDeleteIsRejectedAfterSplit`.

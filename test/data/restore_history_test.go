@@ -2,7 +2,6 @@ package data_test
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestSecondPrefixRestoreTearsNoTransactionThatTheFirstHasUndone(t *testing.T) {
@@ -95,41 +93,55 @@ func TestRetryOfRangeDeleteThatPrefixRestoreHasPartlyUndoneIsRejected(t *testing
 }
 
 // The idempotency row is in the shard of the range's first key, which knows of no restore.
-func TestKnownBugRetryOfPartlyUndoneRangeDeleteReplaysAfterSplit(t *testing.T) {
+func TestRetryOfPartlyUndoneRangeDeleteIsRejectedAfterSplit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
 	store := connect(t, cluster.Endpoints()...)
-	loadKeys(t, store, "held", "seat/1")
-	directory := createBackup(t, cluster)
-	deleteRange := func() error {
-		_, err := store.DeleteRange(t.Context(), "order/", "table/", client.WithIdempotencyKey("cleanup"))
+	deleteRange := func(idempotencyKey string) error {
+		_, err := store.DeleteRange(t.Context(), "order/", "table/", client.WithIdempotencyKey(idempotencyKey))
 		return err
 	}
-	require.NoError(t, deleteRange())
+	require.NoError(t, deleteRange("kept"))
+	loadKeys(t, store, "held", "seat/1")
+	directory := createBackup(t, cluster)
+	require.NoError(t, deleteRange("undone"))
 	harness.RunOn(t, cluster, "shard", "split", "2", "--at", "p").RequireSuccess(t)
 	require.NoError(t, replaceSeats(t, store, directory, false))
 	require.Equal(t, []string{"seat/1"}, listKeys(t, store))
-	err := deleteRange()
-	remainingKeys := listKeys(t, store)
-	knownbugs.ExpectFailure(t, "LOSS-100", err == nil && len(remainingKeys) > 0, fmt.Sprintf("the retry returned error %v, and keys %q exist", err, remainingKeys))
+	requireResultsMissing(t, deleteRange("undone"))
+	require.NoError(t, deleteRange("kept"))
+	require.Equal(t, []string{"seat/1"}, listKeys(t, store))
+}
+
+func requireResultsMissing(t *testing.T, err error) {
+	t.Helper()
+	var rejected *client.RejectedError
+	require.ErrorAs(t, err, &rejected)
+	require.Equal(t, client.ReasonResultsMissing, rejected.Reason)
 }
 
 // The idempotency row is in the transaction's home, which the restore does not cover.
-func TestKnownBugRetryOfTransactionThatForcedRestoreHasTornReplays(t *testing.T) {
+func TestRetryOfTransactionThatForcedRestoreHasTornIsRejected(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, "p")
-	store, directory := connect(t, cluster.Endpoints()...), createBackup(t, cluster)
-	checkOut := func() error {
-		operations := []client.Op{client.OpPut("order/1", []byte("paid")), client.OpPut("seat/1", []byte("sold"))}
+	store := connect(t, cluster.Endpoints()...)
+	checkOut := func(order, seat string) error {
+		operations := []client.Op{client.OpPut(order, []byte("paid")), client.OpPut(seat, []byte("sold"), client.IfAbsent())}
 		_, err := store.Txn(t.Context(), operations, client.WithIdempotencyKey("cart"))
 		return err
 	}
-	require.NoError(t, checkOut())
+	require.NoError(t, checkOut("order/kept", "seat/kept"))
+	directory := createBackup(t, cluster)
+	require.NoError(t, checkOut("order/torn", "seat/torn"))
+	require.NoError(t, checkOut("order/elsewhere", "table/1"))
 	harness.RunOn(t, cluster, "restore", directory, "--replace", "--prefix", "seat/", "--force").RequireSuccess(t)
-	require.Equal(t, []string{"order/1"}, listKeys(t, store))
-	err := checkOut()
-	remainingKeys := listKeys(t, store)
-	knownbugs.ExpectFailure(t, "LOSS-83", err == nil && len(remainingKeys) == 1, fmt.Sprintf("the retry returned error %v, and only keys %q exist", err, remainingKeys))
+	require.NoError(t, checkOut("order/later", "seat/later"))
+
+	requireResultsMissing(t, checkOut("order/torn", "seat/torn"))
+	require.NoError(t, checkOut("order/kept", "seat/kept"))
+	require.NoError(t, checkOut("order/elsewhere", "table/1"))
+	require.NoError(t, checkOut("order/later", "seat/later"))
+	require.Equal(t, []string{"order/elsewhere", "order/kept", "order/later", "order/torn", "seat/kept", "seat/later", "table/1"}, listKeys(t, store))
 }
 
 // advanceHookStore calls beforeAdvance before it sends records with a mark.

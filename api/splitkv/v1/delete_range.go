@@ -82,3 +82,12 @@ func (e *WatchEvent) Range() keys.Range {
 func NewDeleteRangeEvent(deleted keys.Range) *WatchEvent {
 	return &WatchEvent{Kind: WatchEvent_KIND_DELETE_RANGE, Record: &Record{Key: bytes.Clone(deleted.Start)}, RangeEnd: bytes.Clone(deleted.End)}
 }
+
+// GetDeletedPart returns the keys for which applied, the request's response, stands.
+func (r *DeleteRangeRequest) GetDeletedPart(applied *Response) keys.Range {
+	part := r.Range()
+	if applied.Remainder != nil {
+		part.End = applied.Remainder.Start
+	}
+	return part
+}

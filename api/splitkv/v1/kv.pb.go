@@ -524,6 +524,8 @@ const (
 	RestoreStep_ACTION_GUARD RestoreStep_Action = 9
 	// Ends that.
 	RestoreStep_ACTION_UNGUARD RestoreStep_Action = 10
+	// From a node, before it replays an idempotency key's result. It is rejected if a restore may have undone replayed_write in the range.
+	RestoreStep_ACTION_CHECK_REPLAY RestoreStep_Action = 11
 )
 
 // Enum value maps for RestoreStep_Action.
@@ -540,6 +542,7 @@ var (
 		8:  "ACTION_RECORD_REPLACEMENT",
 		9:  "ACTION_GUARD",
 		10: "ACTION_UNGUARD",
+		11: "ACTION_CHECK_REPLAY",
 	}
 	RestoreStep_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":        0,
@@ -553,6 +556,7 @@ var (
 		"ACTION_RECORD_REPLACEMENT": 8,
 		"ACTION_GUARD":              9,
 		"ACTION_UNGUARD":            10,
+		"ACTION_CHECK_REPLAY":       11,
 	}
 )
 
@@ -637,7 +641,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Record struct {
@@ -3163,8 +3167,12 @@ type RestoreStep struct {
 	// Only with ACTION_RECORD_REPLACEMENT: the backup has every write of the range up to this time, and every one up to this version.
 	SourceTimeMicros int64  `protobuf:"varint,281,opt,name=source_time_micros,json=sourceTimeMicros,proto3" json:"source_time_micros,omitempty"`
 	SourceVersion    uint64 `protobuf:"varint,282,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only with ACTION_RECORD_REPLACEMENT: ranges with homes of transactions that the restore may tear. The backup has their commits up to each version.
+	HomeVersions []*TxnLink `protobuf:"bytes,350,rep,name=home_versions,json=homeVersions,proto3" json:"home_versions,omitempty"`
+	// Only with ACTION_CHECK_REPLAY.
+	ReplayedWrite *ReplayedWrite `protobuf:"bytes,351,opt,name=replayed_write,json=replayedWrite,proto3" json:"replayed_write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStep) Reset() {
@@ -3246,6 +3254,83 @@ func (x *RestoreStep) GetSourceVersion() uint64 {
 	return 0
 }
 
+func (x *RestoreStep) GetHomeVersions() []*TxnLink {
+	if x != nil {
+		return x.HomeVersions
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetReplayedWrite() *ReplayedWrite {
+	if x != nil {
+		return x.ReplayedWrite
+	}
+	return nil
+}
+
+// ReplayedWrite describes the first, applied write with an idempotency key.
+type ReplayedWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition that stores its result.
+	Home    []byte `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// No clock had passed this time at the write.
+	WrittenByMicros int64 `protobuf:"fixed64,3,opt,name=written_by_micros,json=writtenByMicros,proto3" json:"written_by_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplayedWrite) Reset() {
+	*x = ReplayedWrite{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayedWrite) ProtoMessage() {}
+
+func (x *ReplayedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayedWrite.ProtoReflect.Descriptor instead.
+func (*ReplayedWrite) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ReplayedWrite) GetHome() []byte {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *ReplayedWrite) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReplayedWrite) GetWrittenByMicros() int64 {
+	if x != nil {
+		return x.WrittenByMicros
+	}
+	return 0
+}
+
 // RestoreFence makes a shard reject all other reads and writes of [start, end).
 type RestoreFence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3269,7 +3354,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3366,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3379,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreFence) GetStart() []byte {
@@ -3368,7 +3453,7 @@ type TxnLink struct {
 
 func (x *TxnLink) Reset() {
 	*x = TxnLink{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3465,7 @@ func (x *TxnLink) String() string {
 func (*TxnLink) ProtoMessage() {}
 
 func (x *TxnLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3478,7 @@ func (x *TxnLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLink.ProtoReflect.Descriptor instead.
 func (*TxnLink) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TxnLink) GetStart() []byte {
@@ -3434,7 +3519,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3531,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3544,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestoreStatus) GetFences() []*RestoreFence {
@@ -3514,7 +3599,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3611,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3624,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Request) GetId() uint64 {
@@ -3686,6 +3771,8 @@ type Response struct {
 	// Range delete, with replayed: an earlier attempt with this WriteID deleted the part. The part then counts
 	// as deleted by this call, but its remainder may have been sent before, and so has no new key.
 	ReplayedForWriteId bool `protobuf:"varint,290,opt,name=replayed_for_write_id,json=replayedForWriteId,proto3" json:"replayed_for_write_id,omitempty"`
+	// Only between nodes, with replayed: as in ReplayedWrite. Cluster version 4.
+	WrittenByMicros int64 `protobuf:"fixed64,350,opt,name=written_by_micros,json=writtenByMicros,proto3" json:"written_by_micros,omitempty"`
 	// Only between nodes: the state of the request's TxnAttempt.
 	TxnState TxnState `protobuf:"varint,50,opt,name=txn_state,json=txnState,proto3,enum=splitkv.v1.TxnState" json:"txn_state,omitempty"`
 	// Only between nodes: the index of the operation that conflicted, among the conditions and then the mutations.
@@ -3707,7 +3794,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3806,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3819,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3882,6 +3969,13 @@ func (x *Response) GetReplayedForWriteId() bool {
 	return false
 }
 
+func (x *Response) GetWrittenByMicros() int64 {
+	if x != nil {
+		return x.WrittenByMicros
+	}
+	return 0
+}
+
 func (x *Response) GetTxnState() TxnState {
 	if x != nil {
 		return x.TxnState
@@ -3944,7 +4038,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4050,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4063,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -3998,7 +4092,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4104,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4117,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -4070,7 +4164,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4176,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4189,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -4162,7 +4256,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4268,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4281,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -4258,7 +4352,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4364,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4377,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -4352,7 +4446,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4364,7 +4458,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4377,7 +4471,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -4436,7 +4530,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4542,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +4555,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -4504,7 +4598,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4516,7 +4610,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4529,7 +4623,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -4565,7 +4659,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4671,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4684,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{45}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4877,7 +4971,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xd9\x04\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xf0\x05\n" +
 	"\vRestoreStep\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.splitkv.v1.RestoreStep.ActionR\x06action\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12,\n" +
@@ -4885,7 +4979,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12=\n" +
 	"\x0freplaced_ranges\x18\x98\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\x0ereplacedRanges\x12-\n" +
 	"\x12source_time_micros\x18\x99\x02 \x01(\x03R\x10sourceTimeMicros\x12&\n" +
-	"\x0esource_version\x18\x9a\x02 \x01(\x04R\rsourceVersion\"\xed\x01\n" +
+	"\x0esource_version\x18\x9a\x02 \x01(\x04R\rsourceVersion\x129\n" +
+	"\rhome_versions\x18\xde\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\fhomeVersions\x12A\n" +
+	"\x0ereplayed_write\x18\xdf\x02 \x01(\v2\x19.splitkv.v1.ReplayedWriteR\rreplayedWrite\"\x86\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_READ\x10\x01\x12\x14\n" +
@@ -4898,7 +4994,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x19ACTION_RECORD_REPLACEMENT\x10\b\x12\x10\n" +
 	"\fACTION_GUARD\x10\t\x12\x12\n" +
 	"\x0eACTION_UNGUARD\x10\n" +
-	"\"\xe7\x01\n" +
+	"\x12\x17\n" +
+	"\x13ACTION_CHECK_REPLAY\x10\v\"i\n" +
+	"\rReplayedWrite\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\fR\x04home\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
+	"\x11written_by_micros\x18\x03 \x01(\x10R\x0fwrittenByMicros\"\xe7\x01\n" +
 	"\fRestoreFence\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
@@ -4940,7 +5041,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xc4\t\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xf1\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -4965,7 +5066,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
 	"\breplayed\x18\f \x01(\bR\breplayed\x122\n" +
-	"\x15replayed_for_write_id\x18\xa2\x02 \x01(\bR\x12replayedForWriteId\x121\n" +
+	"\x15replayed_for_write_id\x18\xa2\x02 \x01(\bR\x12replayedForWriteId\x12+\n" +
+	"\x11written_by_micros\x18\xde\x02 \x01(\x10R\x0fwrittenByMicros\x121\n" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
@@ -5073,7 +5175,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnState)(0),               // 0: splitkv.v1.TxnState
 	(Outcome)(0),                // 1: splitkv.v1.Outcome
@@ -5117,20 +5219,21 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*LoadReceipt)(nil),         // 39: splitkv.v1.LoadReceipt
 	(*IdempotencyResult)(nil),   // 40: splitkv.v1.IdempotencyResult
 	(*RestoreStep)(nil),         // 41: splitkv.v1.RestoreStep
-	(*RestoreFence)(nil),        // 42: splitkv.v1.RestoreFence
-	(*TxnLink)(nil),             // 43: splitkv.v1.TxnLink
-	(*RestoreStatus)(nil),       // 44: splitkv.v1.RestoreStatus
-	(*Request)(nil),             // 45: splitkv.v1.Request
-	(*Response)(nil),            // 46: splitkv.v1.Response
-	(*RelayAdvice)(nil),         // 47: splitkv.v1.RelayAdvice
-	(*Relay)(nil),               // 48: splitkv.v1.Relay
-	(*RequestBatch)(nil),        // 49: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),       // 50: splitkv.v1.ResponseBatch
-	(*Replica)(nil),             // 51: splitkv.v1.Replica
-	(*Shard)(nil),               // 52: splitkv.v1.Shard
-	(*Route)(nil),               // 53: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),    // 54: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),   // 55: splitkv.v1.GetRoutesResponse
+	(*ReplayedWrite)(nil),       // 42: splitkv.v1.ReplayedWrite
+	(*RestoreFence)(nil),        // 43: splitkv.v1.RestoreFence
+	(*TxnLink)(nil),             // 44: splitkv.v1.TxnLink
+	(*RestoreStatus)(nil),       // 45: splitkv.v1.RestoreStatus
+	(*Request)(nil),             // 46: splitkv.v1.Request
+	(*Response)(nil),            // 47: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 48: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 49: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 50: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 51: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 52: splitkv.v1.Replica
+	(*Shard)(nil),               // 53: splitkv.v1.Shard
+	(*Route)(nil),               // 54: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 55: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 56: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	10, // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -5151,7 +5254,7 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 15: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
 	25, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	46, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	47, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
 	25, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
 	27, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
 	5,  // 21: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
@@ -5174,67 +5277,69 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	7,  // 38: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
 	39, // 39: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
 	8,  // 40: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
-	42, // 41: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
+	43, // 41: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
 	10, // 42: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
 	19, // 43: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
-	43, // 44: splitkv.v1.RestoreStep.replaced_ranges:type_name -> splitkv.v1.TxnLink
-	43, // 45: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
-	42, // 46: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
-	43, // 47: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
-	24, // 48: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	13, // 49: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	15, // 50: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	34, // 51: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	22, // 52: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
-	41, // 53: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
-	30, // 54: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	54, // 55: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	31, // 56: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
-	1,  // 57: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	10, // 58: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	32, // 59: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	10, // 60: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	38, // 61: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	36, // 62: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	22, // 63: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
-	44, // 64: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
-	53, // 65: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	47, // 66: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 67: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	27, // 68: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	28, // 69: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	48, // 70: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	45, // 71: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	46, // 72: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	9,  // 73: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	51, // 74: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	52, // 75: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	53, // 76: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	11, // 77: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	13, // 78: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	15, // 79: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	20, // 80: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	21, // 81: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	22, // 82: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
-	23, // 83: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	24, // 84: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	54, // 85: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	49, // 86: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	12, // 87: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	14, // 88: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	16, // 89: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	33, // 90: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	33, // 91: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	33, // 92: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
-	33, // 93: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	33, // 94: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	55, // 95: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	50, // 96: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	87, // [87:97] is the sub-list for method output_type
-	77, // [77:87] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	44, // 44: splitkv.v1.RestoreStep.replaced_ranges:type_name -> splitkv.v1.TxnLink
+	44, // 45: splitkv.v1.RestoreStep.home_versions:type_name -> splitkv.v1.TxnLink
+	42, // 46: splitkv.v1.RestoreStep.replayed_write:type_name -> splitkv.v1.ReplayedWrite
+	44, // 47: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
+	43, // 48: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
+	44, // 49: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
+	24, // 50: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	13, // 51: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	15, // 52: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	34, // 53: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	22, // 54: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	41, // 55: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
+	30, // 56: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	55, // 57: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	31, // 58: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 59: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	10, // 60: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	32, // 61: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	10, // 62: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	38, // 63: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	36, // 64: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	22, // 65: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	45, // 66: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
+	54, // 67: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	48, // 68: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 69: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	27, // 70: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	28, // 71: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	49, // 72: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	46, // 73: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	47, // 74: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	9,  // 75: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	52, // 76: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	53, // 77: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	54, // 78: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	11, // 79: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	13, // 80: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	15, // 81: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	20, // 82: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	21, // 83: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	22, // 84: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	23, // 85: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	24, // 86: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	55, // 87: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	50, // 88: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	12, // 89: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	14, // 90: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	16, // 91: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	33, // 92: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	33, // 93: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	33, // 94: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	33, // 95: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	33, // 96: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	56, // 97: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	51, // 98: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	89, // [89:99] is the sub-list for method output_type
+	79, // [79:89] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -5250,7 +5355,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

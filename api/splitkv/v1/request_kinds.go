@@ -126,10 +126,11 @@ var (
 		getFirstKey:     func(r *Request) []byte { return r.RestoreStep.Fence.Range().Start },
 		getWriteIDField: func(r *Request) **WriteID { return &r.RestoreStep.WriteId },
 		countElements: func(r *Request) ElementCounts {
-			return ElementCounts{Messages: len(r.RestoreStep.Records) + len(r.RestoreStep.ReplacedRanges)}
+			return ElementCounts{Messages: len(r.RestoreStep.Records) + len(r.RestoreStep.ReplacedRanges) + len(r.RestoreStep.HomeVersions)}
 		},
 		estimateBytes: func(r *Request) int {
-			return r.RestoreStep.Fence.SizeVT() + r.RestoreStep.measureReplacedRanges() + r.RestoreStep.ToLoad().estimateBytes()
+			step := r.RestoreStep
+			return step.Fence.SizeVT() + measureLinks(step.ReplacedRanges) + measureLinks(step.HomeVersions) + step.ToLoad().estimateBytes()
 		},
 		summarizeWork:   func(r *Request) WorkSummary { return r.RestoreStep.summarizeWork() },
 		getWrittenRange: func(r *Request) keys.Range { return r.RestoreStep.Fence.Range() },

@@ -17,6 +17,9 @@ const maxRestoreSourceBytes = 256
 // MaxReplacedRangeBytes bounds the replaced_ranges of a step, which its shard logs.
 const MaxReplacedRangeBytes = 256 << 10
 
+// maxHomeVersionBytes bounds the home_versions of a step, which its shard stores for each restored range.
+const maxHomeVersionBytes = 16 << 10
+
 // ExpiryProbePrefix starts the keys that a restore writes to learn a shard's time. No write guard notes them.
 const ExpiryProbePrefix = "\x00expiry-probe/"
 
@@ -59,7 +62,7 @@ func (s *RestoreStep) summarizeWork() WorkSummary {
 func (s *RestoreStep) validate() error {
 	fenced := s.Fence.Range()
 	switch {
-	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_UNGUARD:
+	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_CHECK_REPLAY:
 		return fmt.Errorf("restore step has unknown action %v", s.Action)
 	case s.Fence.GetRunId() == 0 || s.Fence.IsCleared || s.Fence.IsLoaded ||
 		len(s.Fence.Source) > maxRestoreSourceBytes || !utf8.ValidString(s.Fence.Source):
@@ -74,13 +77,20 @@ func (s *RestoreStep) validate() error {
 }
 
 func (s *RestoreStep) validateReplacement() error {
-	if s.Action != RestoreStep_ACTION_RECORD_REPLACEMENT && (len(s.ReplacedRanges) > 0 || s.SourceTimeMicros != 0 || s.SourceVersion != 0) {
-		return fmt.Errorf("restore step has replaced_ranges, source_time_micros or source_version for %v", s.Action)
+	if s.Action != RestoreStep_ACTION_RECORD_REPLACEMENT && (len(s.ReplacedRanges)+len(s.HomeVersions) > 0 || s.SourceTimeMicros != 0 || s.SourceVersion != 0) {
+		return fmt.Errorf("restore step has replaced_ranges, home_versions, source_time_micros or source_version for %v", s.Action)
 	}
-	if s.Action >= RestoreStep_ACTION_GUARD && s.Fence.RestoreId == 0 {
+	if (s.Action == RestoreStep_ACTION_CHECK_REPLAY) != (s.ReplayedWrite != nil) {
+		return fmt.Errorf("restore step for %v must have replayed_write only with %v", s.Action, RestoreStep_ACTION_CHECK_REPLAY)
+	}
+	if measureLinks(s.HomeVersions) > maxHomeVersionBytes ||
+		slices.ContainsFunc(s.HomeVersions, func(home *TxnLink) bool { return home == nil || len(home.Others)+len(home.unknownFields) > 0 }) {
+		return fmt.Errorf("home_versions must each have only a start, an end and a version, and at most %d bytes together", maxHomeVersionBytes)
+	}
+	if (s.Action == RestoreStep_ACTION_GUARD || s.Action == RestoreStep_ACTION_UNGUARD) && s.Fence.RestoreId == 0 {
 		return fmt.Errorf("restore step needs a restore_id for %v", s.Action)
 	}
-	if byteCount := s.measureReplacedRanges(); byteCount > MaxReplacedRangeBytes {
+	if byteCount := measureLinks(s.ReplacedRanges); byteCount > MaxReplacedRangeBytes {
 		return fmt.Errorf("replaced_ranges are %d bytes; the limit is %d", byteCount, MaxReplacedRangeBytes)
 	}
 	for index, replaced := range s.ReplacedRanges {
@@ -92,11 +102,19 @@ func (s *RestoreStep) validateReplacement() error {
 	return nil
 }
 
-func (s *RestoreStep) measureReplacedRanges() (byteCount int) {
-	for _, replaced := range s.ReplacedRanges {
-		byteCount += replaced.SizeVT()
+func measureLinks(links []*TxnLink) (byteCount int) {
+	for _, link := range links {
+		byteCount += link.SizeVT()
 	}
 	return byteCount
+}
+
+// LimitHomeVersions returns homeVersions if a step may have them, and otherwise their lowest version for all keys.
+func LimitHomeVersions(homeVersions []*TxnLink) []*TxnLink {
+	if measureLinks(homeVersions) <= maxHomeVersionBytes {
+		return homeVersions
+	}
+	return []*TxnLink{{Version: slices.MinFunc(homeVersions, func(a, b *TxnLink) int { return cmp.Compare(a.Version, b.Version) }).Version}}
 }
 
 // GetRequiredFeature returns the gate of the step's action.

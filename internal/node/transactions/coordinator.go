@@ -50,7 +50,9 @@ func newCoordinator(s *sender) *Coordinator {
 
 // TakeRequests returns those of a client's requests that go straight to their shards, and answers the others.
 func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder) []*pb.Request {
-	isTaken := func(request *pb.Request) bool { return isInternal(request) || request.Txn.NeedsCoordinator() }
+	isTaken := func(request *pb.Request) bool {
+		return isInternal(request) || request.Txn.NeedsCoordinator() || request.DeleteRange != nil
+	}
 	firstIndex := slices.IndexFunc(requests, isTaken)
 	if firstIndex < 0 {
 		return requests
@@ -59,6 +61,8 @@ func (c *Coordinator) TakeRequests(requests []*pb.Request, responder Responder) 
 	for _, request := range requests[firstIndex:] {
 		if !isTaken(request) {
 			others = append(others, request)
+		} else if request.DeleteRange != nil && !isInternal(request) {
+			c.executeRangeDelete(request, responder)
 		} else if failure := c.startTransaction(request, responder); failure != nil {
 			responder.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
 		}
@@ -83,13 +87,20 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 		deadline: admission.NewDeadline(c.sender.Runtime.Elapsed(), request.RemainingMs), account: c.account,
 	}
 	t.byteCount = request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
-	t.respond = func(response *pb.Response) {
+	respond := func(response *pb.Response) {
 		t.setCharge(0)
 		response.Id, response.TxnState, response.ConflictIndex, response.CommitTime = request.Id, 0, 0, nil
 		if !t.hasWrite() {
 			response.Version = 0
 		}
 		responder.Respond(response)
+	}
+	t.respond = func(response *pb.Response) {
+		if response.Replayed {
+			c.sender.checkReplay(request, response, t.listWrittenParticipants(), t.deadline, respond)
+		} else {
+			respond(response)
+		}
 	}
 	t.start = func() {
 		if !c.account.HasRoom(0) {

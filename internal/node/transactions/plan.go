@@ -83,6 +83,16 @@ func (p *plan) hasWrite() bool {
 	return slices.ContainsFunc(p.parts, func(other part) bool { return other.hasWrite })
 }
 
+// listWrittenParticipants returns a range for each partition but the home in which the transaction writes.
+func (p *plan) listWrittenParticipants() (written []keys.Range) {
+	for _, participant := range p.parts[homeIndex+1:] {
+		if participant.hasWrite {
+			written = append(written, keys.GetPartitionRange(participant.partition))
+		}
+	}
+	return written
+}
+
 func (p *plan) newPhase(partIndex int, phase *pb.TxnPhase) *pb.TxnRequest {
 	phase.ExactMutationCount = p.parts[partIndex].exactMutationCount
 	return &pb.TxnRequest{Conditions: p.parts[partIndex].conditions, Mutations: p.parts[partIndex].mutations, Phase: phase}

@@ -36,10 +36,6 @@ type emptySource struct{ kv.FetchSource }
 func (emptySource) Get([]byte) ([]byte, error) { return nil, nil }
 func (emptySource) Prefetch([][]byte)          {}
 
-type responderFunc func(*pb.Response)
-
-func (f responderFunc) Respond(response *pb.Response) { f(response) }
-
 func newTestNode(t require.TestingT) *testNode {
 	n := &testNode{
 		t: t, scheduler: sim.NewScheduler(1), table: txntable.NewApplied(nil),

@@ -627,7 +627,9 @@ type UndoneWrites struct {
 	AfterVersion uint64 `protobuf:"varint,6,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	LastVersion  uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// When their idempotency results have expired. Zero removes the entries.
-	ExpiryMicros  int64 `protobuf:"varint,5,opt,name=expiry_micros,json=expiryMicros,proto3" json:"expiry_micros,omitempty"`
+	ExpiryMicros int64 `protobuf:"varint,5,opt,name=expiry_micros,json=expiryMicros,proto3" json:"expiry_micros,omitempty"`
+	// For a transaction whose home lies in one of these ranges, that range's version lowers after_version.
+	HomeVersions  []*v1.TxnLink `protobuf:"bytes,350,rep,name=home_versions,json=homeVersions,proto3" json:"home_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +704,13 @@ func (x *UndoneWrites) GetExpiryMicros() int64 {
 		return x.ExpiryMicros
 	}
 	return 0
+}
+
+func (x *UndoneWrites) GetHomeVersions() []*v1.TxnLink {
+	if x != nil {
+		return x.HomeVersions
+	}
+	return nil
 }
 
 type TxnReference struct {
@@ -2023,14 +2032,15 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x03 \x01(\x06R\trestoreId\x12\x1d\n" +
 	"\n" +
-	"is_written\x18\x04 \x01(\bR\tisWritten\"\xc6\x01\n" +
+	"is_written\x18\x04 \x01(\bR\tisWritten\"\x81\x02\n" +
 	"\fUndoneWrites\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
 	"\fafter_micros\x18\x03 \x01(\x03R\vafterMicros\x12#\n" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12!\n" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12#\n" +
-	"\rexpiry_micros\x18\x05 \x01(\x03R\fexpiryMicros\"P\n" +
+	"\rexpiry_micros\x18\x05 \x01(\x03R\fexpiryMicros\x129\n" +
+	"\rhome_versions\x18\xde\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\fhomeVersions\"P\n" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
@@ -2233,32 +2243,33 @@ var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	27, // 11: splitkv.state.v1.TxnChange.renewed_links:type_name -> splitkv.v1.TxnLink
 	6,  // 12: splitkv.state.v1.TxnChange.write_guard:type_name -> splitkv.state.v1.WriteGuard
 	7,  // 13: splitkv.state.v1.TxnChange.undone_writes:type_name -> splitkv.state.v1.UndoneWrites
-	28, // 14: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
-	10, // 15: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 16: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	28, // 17: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	29, // 18: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	30, // 19: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	23, // 20: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	13, // 21: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	14, // 22: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	22, // 23: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	31, // 24: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	24, // 25: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	25, // 26: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 27: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	22, // 28: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 29: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	32, // 30: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	20, // 31: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	19, // 32: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	18, // 33: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	21, // 34: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 14: splitkv.state.v1.UndoneWrites.home_versions:type_name -> splitkv.v1.TxnLink
+	28, // 15: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	10, // 16: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 17: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	28, // 18: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	29, // 19: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	30, // 20: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	23, // 21: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	13, // 22: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	14, // 23: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	22, // 24: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	31, // 25: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	24, // 26: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	25, // 27: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 28: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	22, // 29: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 30: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	32, // 31: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	20, // 32: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	19, // 33: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	18, // 34: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	21, // 35: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }

@@ -205,6 +205,17 @@ func (m *UndoneWrites) CloneVT() *UndoneWrites {
 		copy(tmpBytes, rhs)
 		r.End = tmpBytes
 	}
+	if rhs := m.HomeVersions; rhs != nil {
+		tmpContainer := make([]*v1.TxnLink, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.TxnLink }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.TxnLink)
+			}
+		}
+		r.HomeVersions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -933,6 +944,27 @@ func (this *UndoneWrites) EqualVT(that *UndoneWrites) bool {
 	}
 	if this.AfterVersion != that.AfterVersion {
 		return false
+	}
+	if len(this.HomeVersions) != len(that.HomeVersions) {
+		return false
+	}
+	for i, vx := range this.HomeVersions {
+		vy := that.HomeVersions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.TxnLink{}
+			}
+			if q == nil {
+				q = &v1.TxnLink{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.TxnLink) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2228,6 +2260,32 @@ func (m *UndoneWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HomeVersions) > 0 {
+		for iNdEx := len(m.HomeVersions) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.HomeVersions[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.HomeVersions[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x15
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.AfterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterVersion))
@@ -3742,6 +3800,18 @@ func (m *UndoneWrites) SizeVT() (n int) {
 	}
 	if m.AfterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterVersion))
+	}
+	if len(m.HomeVersions) > 0 {
+		for _, e := range m.HomeVersions {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5596,6 +5666,48 @@ func (m *UndoneWrites) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomeVersions = append(m.HomeVersions, &v1.TxnLink{})
+			if unmarshal, ok := interface{}(m.HomeVersions[len(m.HomeVersions)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.HomeVersions[len(m.HomeVersions)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9703,6 +9815,48 @@ func (m *UndoneWrites) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomeVersions = append(m.HomeVersions, &v1.TxnLink{})
+			if unmarshal, ok := interface{}(m.HomeVersions[len(m.HomeVersions)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.HomeVersions[len(m.HomeVersions)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

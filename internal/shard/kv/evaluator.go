@@ -326,11 +326,13 @@ func (e *Evaluator) evaluateIdempotent(write *Write, response *pb.Response) erro
 			}
 			return nil
 		}
-		if failure := e.checkUndoneResult(write, stored); failure != nil {
-			setRejection(failure, response)
-			return nil
+		if err := e.replayFirstResult(write, stored.value, response); err != nil {
+			return err
 		}
-		return e.replayFirstResult(write, stored.value, response)
+		if failure := e.checkUndoneResult(write, stored, response); failure != nil {
+			setRejection(failure, response)
+		}
+		return nil
 	}
 	if failure := e.checkNewIdempotencyKey(); failure != nil && !write.request.DeleteRange.GetIsNewKey() {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure

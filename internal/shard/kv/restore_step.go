@@ -26,9 +26,16 @@ func (e FencedError) Error() string { return e.Fence.NewFailure().Message }
 
 // CheckRestored returns a FencedError if a restore has deleted records of keyRange, and may not have replaced them.
 func CheckRestored(table *txntable.Table, keyRange keys.Range) error {
+	if fence := findClearedFence(table, keyRange); fence != nil {
+		return FencedError{fence}
+	}
+	return nil
+}
+
+func findClearedFence(table *txntable.Table, keyRange keys.Range) *pb.RestoreFence {
 	fences := table.ListFences(keyRange)
 	if index := slices.IndexFunc(fences, (*pb.RestoreFence).GetIsCleared); index >= 0 {
-		return FencedError{fences[index]}
+		return fences[index]
 	}
 	return nil
 }
@@ -61,6 +68,8 @@ func (e *Evaluator) evaluateRestoreStep(write *Write, response *pb.Response) {
 		return
 	case step.Action == pb.RestoreStep_ACTION_RECORD_REPLACEMENT:
 		e.recordReplacement(step, part)
+	case step.Action == pb.RestoreStep_ACTION_CHECK_REPLAY:
+		failure = e.checkReplayedWrite(step.ReplayedWrite, part)
 	case step.Action == pb.RestoreStep_ACTION_GUARD || step.Action == pb.RestoreStep_ACTION_UNGUARD:
 		failure = e.changeWriteGuards(step, part)
 	default:

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -23,38 +24,62 @@ func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
 	// The row of a range delete's remainder lasts for two windows.
 	next := &statepb.UndoneWrites{
 		AfterMicros: step.SourceTimeMicros, AfterVersion: step.SourceVersion, LastVersion: version, ExpiryMicros: int64(e.ttlBase.Add(2 * pb.IdempotencyWindow)),
+		HomeVersions: slices.Clone(step.HomeVersions),
 	}
 	for _, earlier := range e.txns.ListUndoneWrites(keys.Range{}) {
 		if ids.Timestamp(earlier.ExpiryMicros) <= e.entry.LogTime {
 			e.logTxnChange(&statepb.TxnChange{UndoneWrites: &statepb.UndoneWrites{Start: earlier.Start, End: earlier.End}})
 		} else if earlier.Range().Overlaps(part) {
 			next.AfterMicros, next.AfterVersion = min(next.AfterMicros, earlier.AfterMicros), min(next.AfterVersion, earlier.AfterVersion)
+			for _, homes := range earlier.HomeVersions {
+				if !slices.ContainsFunc(next.HomeVersions, homes.EqualVT) {
+					next.HomeVersions = pb.LimitHomeVersions(append(next.HomeVersions, homes))
+				}
+			}
 		}
 	}
 	e.logTxnChange(&statepb.TxnChange{UndoneWrites: next.WithRange(part)})
 }
 
-// checkUndoneResult takes the write's unexpired idempotency row, and returns nil if its result may be replayed.
-func (e *Evaluator) checkUndoneResult(write *Write, stored record) *pb.Failure {
-	partition, _ := keys.DecodeIdempotencyKey(write.idempotency.key)
-	written := keys.GetPartitionRange(partition)
-	if deletion := write.request.DeleteRange; deletion != nil {
-		written = deletion.Range()
+// checkUndoneResult takes the response that replays the write's idempotency row, and returns nil if this shard allows that.
+// The node that has received the write asks the other shards of its keys; see transactions/replays.go.
+func (e *Evaluator) checkUndoneResult(write *Write, stored record, replayed *pb.Response) *pb.Failure {
+	if replayed.Outcome != pb.Outcome_OUTCOME_APPLIED {
+		return nil
 	}
+	partition, _ := keys.DecodeIdempotencyKey(write.idempotency.key)
 	// This exceeds the time of the write by expiryGrace, which covers the offset between two clocks.
-	writtenBy := stored.expiry.Add(-write.getIdempotencyWindow())
+	writtenBy := int64(stored.expiry.Add(-write.getIdempotencyWindow()))
+	written, deletion := keys.GetPartitionRange(partition), write.request.DeleteRange
+	if deletion != nil {
+		written = deletion.GetDeletedPart(replayed)
+	}
+	if (deletion != nil || write.phase != nil) && e.clusterVersion.Allows(ids.FeatureRestoreHistory) {
+		replayed.WrittenByMicros = writtenBy
+	}
+	return e.checkReplayedWrite(&pb.ReplayedWrite{Home: partition, Version: replayed.Version, WrittenByMicros: writtenBy}, written)
+}
+
+// checkReplayedWrite returns nil if no restore can have undone what replayed wrote to the shard's part of written.
+func (e *Evaluator) checkReplayedWrite(replayed *pb.ReplayedWrite, written keys.Range) *pb.Failure {
+	if fence := findClearedFence(e.txns, written); fence != nil { // The restore may not have recorded its replacement yet.
+		return fence.NewFailure()
+	}
 	for _, undone := range e.txns.ListUndoneWrites(written) {
-		if version := uint64(stored.version); version <= undone.AfterVersion || version > undone.LastVersion || int64(writtenBy) <= undone.AfterMicros {
-			continue
+		afterVersion := undone.AfterVersion
+		for _, homes := range undone.HomeVersions {
+			if homes.Range().Contains(replayed.Home) {
+				afterVersion = min(afterVersion, homes.Version)
+			}
 		}
-		if first, err := decodeIdempotencyRow(stored.value); err != nil || first.Outcome != pb.Outcome_OUTCOME_APPLIED {
-			return nil
-		}
-		delay := stored.expiry.Sub(e.entry.LogTime).Truncate(time.Second) + time.Second
-		return &pb.Failure{
-			Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(delay.Milliseconds()),
-			Message: fmt.Sprintf("the write with this idempotency key applied, but a restore of its prefix may have undone it; "+
-				"the key is accepted again in %v", delay),
+		if replayed.Version > afterVersion && replayed.Version <= undone.LastVersion && replayed.WrittenByMicros > undone.AfterMicros {
+			expiry := ids.Timestamp(min(replayed.WrittenByMicros, int64(e.ttlBase))).Add(pb.IdempotencyWindow)
+			delay := max(expiry.Sub(e.entry.LogTime), 0).Truncate(time.Second) + time.Second
+			return &pb.Failure{
+				Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(delay.Milliseconds()),
+				Message: fmt.Sprintf("the write with this idempotency key applied, but a restore of its prefix may have undone it; "+
+					"the key is accepted again in %v", delay),
+			}
 		}
 	}
 	return nil

@@ -162,7 +162,7 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		return err
 	}
 	earlier, err := r.summarizeFences(ctx, status.Fences)
-	cleared := earlier.cleared
+	cleared, links := earlier.cleared, status.Links
 	switch {
 	case err != nil:
 		return err
@@ -185,13 +185,13 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		return fmt.Errorf("a shard's recovery may have lost part of this restore, so it must start over, "+
 			"which discards what clients have written to the unfenced keys %v: %w", earlier.gaps, ErrNeedsForce)
 	case cleared == nil || earlier.stage == stageLost:
-		err = r.fenceRanges(ctx, status)
+		links, err = r.fenceRanges(ctx, status)
 	}
 	if err == nil {
 		status, err = r.runStep(ctx, pb.RestoreStep_ACTION_CLEAR)
 	}
 	if err == nil {
-		if err = r.loadRecords(ctx, progress); err == nil {
+		if err = r.loadRecords(ctx, links, progress); err == nil {
 			_, err = r.runStep(ctx, pb.RestoreStep_ACTION_MARK_LOADED)
 		}
 		return err
@@ -207,7 +207,8 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 }
 
 // fenceRanges checks the transactions twice: first so that the usual refusal fails no request, and then under the fences.
-func (r *Replacement) fenceRanges(ctx context.Context, status *pb.RestoreStatus) (err error) {
+// It returns the links of the second check.
+func (r *Replacement) fenceRanges(ctx context.Context, status *pb.RestoreStatus) (_ []*pb.TxnLink, err error) {
 	if r.Force { // The check under the fences then reads only the log that follows.
 		r.findLinkedPartitions(ctx, status.Links)
 		err = ctx.Err()
@@ -220,11 +221,11 @@ func (r *Replacement) fenceRanges(ctx context.Context, status *pb.RestoreStatus)
 	if err == nil {
 		err = r.checkTransactions(ctx, status.Links)
 	}
-	return err
+	return status.Links, err
 }
 
-// recordReplacement does nothing before cluster version 4.
-func (r *Replacement) recordReplacement(ctx context.Context) error {
+// recordReplacement takes the links as they are under the fences. It does nothing before cluster version 4.
+func (r *Replacement) recordReplacement(ctx context.Context, links []*pb.TxnLink) error {
 	step := &pb.RestoreStep{Action: pb.RestoreStep_ACTION_RECORD_REPLACEMENT, Fence: r.fence}
 	for _, replaced := range r.Ranges {
 		step.ReplacedRanges = append(step.ReplacedRanges, &pb.TxnLink{Start: replaced.Start, End: replaced.End})
@@ -238,6 +239,14 @@ func (r *Replacement) recordReplacement(ctx context.Context) error {
 	} else if r.laterTxns != nil { // An archive's state has no version for each shard.
 		pieces, step.SourceTimeMicros = []Piece{{}}, r.source.Manifest.StartedAt.UnixMicro()
 	}
+	// A commit's version can precede a participant's state that lacks it, but not the home's.
+	linked := r.listLaterLinks(links, pieces)
+	for _, piece := range pieces {
+		if homes := piece.GetRange(); len(linked.Intersect(homes)) > 0 {
+			step.HomeVersions = append(step.HomeVersions, &pb.TxnLink{Start: homes.Start, End: homes.End, Version: uint64(piece.LastVersion)})
+		}
+	}
+	step.HomeVersions = pb.LimitHomeVersions(step.HomeVersions)
 	for _, piece := range pieces {
 		step.SourceVersion = uint64(piece.LastVersion)
 		if _, err := runRestoreStep(ctx, r.store, step, r.Ranges.Intersect(piece.GetRange())); isRejected(err, client.ReasonInvalid) {
@@ -253,8 +262,8 @@ func (r *Replacement) runStep(ctx context.Context, action pb.RestoreStep_Action)
 	return runRestoreStep(ctx, r.store, &pb.RestoreStep{Action: action, Fence: r.fence}, r.Ranges)
 }
 
-func (r *Replacement) loadRecords(ctx context.Context, progress *Progress) error {
-	if err := r.recordReplacement(ctx); err != nil {
+func (r *Replacement) loadRecords(ctx context.Context, links []*pb.TxnLink, progress *Progress) error {
+	if err := r.recordReplacement(ctx, links); err != nil {
 		return err
 	}
 	progress.TotalBytes.Store(r.spool.byteCount)

@@ -30,7 +30,7 @@ func sendRestoreStep(ctx context.Context, store Store, step *pb.RestoreStep, spa
 		if err = ctx.Err(); err == nil {
 			response, err = submitRequest(ctx, store, &pb.Request{RestoreStep: &pb.RestoreStep{
 				Action: step.Action, Fence: step.Fence.WithRange(span), Records: step.Records,
-				ReplacedRanges: step.ReplacedRanges, SourceTimeMicros: step.SourceTimeMicros, SourceVersion: step.SourceVersion,
+				ReplacedRanges: step.ReplacedRanges, SourceTimeMicros: step.SourceTimeMicros, SourceVersion: step.SourceVersion, HomeVersions: step.HomeVersions,
 			}})
 		}
 		return err
