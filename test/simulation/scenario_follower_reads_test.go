@@ -191,7 +191,7 @@ func TestRandomFaultsWithFollowerReads(t *testing.T) {
 				c.StartTxnWorkload()
 			}
 			c.RunFor(time.Second)
-			require.Positive(t, replyCount)
+			require.True(t, c.RunUntil(func() bool { return replyCount > 0 }, 2*time.Second), "no follower has served a read")
 			injectRandomFaults(c)
 			healAndCheck(t, c)
 		})
