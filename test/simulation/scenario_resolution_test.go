@@ -56,23 +56,42 @@ func TestLockIsResolvedOnNearlyFullDisks(t *testing.T) {
 	})
 }
 
-// The home's voters have 8 MiB free, so it cannot log the abort of an attempt whose coordinator has died.
-func TestKnownBugHomeWithoutDiskSpaceKeepsLocks(t *testing.T) {
-	t.Parallel()
-	s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+// readBehindFullHome reads a seat that an attempt has locked in a healthy shard. Its coordinator has died, and its home's voters have freeBytes.
+func (s txnScenario) readBehindFullHome(freeBytes int64, isCommitted bool) *pb.Response {
 	homeID, voters := s.FindRoute(homeSeat).Shard.Id, []*Machine{s.addNode(), s.addNode(), s.addNode()}
 	for index, source := range []*Machine{s.follower, s.other, s.leader} {
 		s.moveReplica(homeID, source, voters[index])
 	}
-	s.prepareTxn(newFullCheckout())
-	s.follower.Kill()
-	for _, m := range voters {
-		m.FillDisk(8 << 20)
+	if isCommitted {
+		operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+	} else {
+		s.prepareTxn(newFullCheckout())
 	}
+	for _, m := range voters {
+		m.FillDisk(freeBytes)
+	}
+	s.follower.Kill()
 	s.RunFor(1500 * time.Millisecond)
-	failure := s.waitForResponse(&s.sendTxn(s.leader, NewGet(rightSeat)).Operation).Failure
+	return s.waitForResponse(&s.sendTxn(s.leader, NewGet(rightSeat)).Operation)
+}
+
+func TestHomeThatChangesNoRowStillDecides(t *testing.T) {
+	t.Parallel()
+	for _, owner := range []string{"", "first"} {
+		s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+		response := s.readBehindFullHome(2<<20, owner != "")
+		s.Nil(response.Failure)
+		s.Equal(owner, string(response.Records[0].Value))
+	}
+}
+
+func TestKnownBugHomeWithoutDiskSpaceKeepsLocks(t *testing.T) {
+	t.Parallel()
+	s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+	failure := s.readBehindFullHome(512<<10, false).Failure
 	if failure != nil {
-		s.Contains(failure.Message, fmt.Sprint("waits for free disk space in shard ", homeID))
+		s.Contains(failure.Message, fmt.Sprint("waits for free disk space in shard ", s.FindRoute(homeSeat).Shard.Id))
 	}
 	knownbugs.ExpectFailure(t, "HANG-77", failure != nil, "a read of a locked seat in a healthy shard ended with: "+failure.GetMessage())
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -22,6 +23,8 @@ const (
 	deletionReserveShare = 1.0 / 8
 	// ReclaimReserveShare is for all other work that frees space or locks.
 	ReclaimReserveShare = 1.0 / 32
+	// decisionReserveShare is for the steps of transactions that change no row. Locks in healthy shards wait for them.
+	decisionReserveShare = 1.0 / 512
 )
 
 // An entry that is uncommitted quorumWaitTimeout after a follower refused it has no quorum without that follower.
@@ -80,9 +83,12 @@ func (l *leader) checkDiskSpace() (failure *pb.Failure, canDelete bool) {
 	return nil, true
 }
 
-// hasSpaceToResolve admits a resolution for as long as followers accept any entry, because locks in other shards wait for it.
+// hasSpaceToResolve admits a resolution for as long as followers accept its entry, because locks in other shards wait for it.
 func (l *leader) hasSpaceToResolve(call *submittedCall) bool {
-	return !call.write.IsFlat() && call.Request().Resolution != nil && l.shared.HasFreeReserve(ReclaimReserveShare)
+	if call.write.IsFlat() || call.Request().Resolution == nil {
+		return false
+	}
+	return l.shared.HasFreeReserve(ReclaimReserveShare) || call.Request().Resolution.CommitVersion == 0 && l.shared.HasFreeReserve(decisionReserveShare)
 }
 
 // needsExhaustedMember reports whether the live members have a quorum only with an exhausted disk.
@@ -121,19 +127,26 @@ type appendRefusal struct {
 // hasDiskSpaceFor reports whether the follower may store the entries of message. An exhausted disk
 // takes those that add no row, those that replace a suffix of the log, and those that no deletion can
 // commit before. The last are few, because the leader admits no more of them.
+// Below ReclaimReserveShare, it takes only those last, and the entries that change no row.
 func (g *group) hasDiskSpaceFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	freeBytes := shared.estimateFreeBytes()
-	if hasSpace := freeBytes >= shared.GetReserveBytes(AppendReserveShare); hasSpace || freeBytes < shared.GetReserveBytes(ReclaimReserveShare) {
-		return hasSpace
-	}
-	mayStoreResults := freeBytes >= shared.GetReserveBytes(deletionReserveShare)
-	if g.replica.shardID == ids.SystemShard ||
-		!slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return addsRows(entry, mayStoreResults) }) ||
-		slices.ContainsFunc(message.Entries, g.conflictsWithLog) {
+	if freeBytes >= shared.GetReserveBytes(AppendReserveShare) {
 		return true
 	}
-	now, lastEntry := shared.Runtime.Elapsed(), g.log.LastEntry()
+	if freeBytes < shared.GetReserveBytes(ReclaimReserveShare) {
+		return freeBytes-int64(proto.Size(message)) >= shared.GetReserveBytes(decisionReserveShare) &&
+			(!slices.ContainsFunc(message.Entries, changesStore) || g.lacksQuorumWithoutFollower(message))
+	}
+	mayStoreResults := freeBytes >= shared.GetReserveBytes(deletionReserveShare)
+	return g.replica.shardID == ids.SystemShard ||
+		!slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return addsRows(entry, mayStoreResults) }) ||
+		slices.ContainsFunc(message.Entries, g.conflictsWithLog) || g.lacksQuorumWithoutFollower(message)
+}
+
+// lacksQuorumWithoutFollower takes a message that the follower would refuse, and notes that refusal.
+func (g *group) lacksQuorumWithoutFollower(message *raftpb.Message) bool {
+	now, lastEntry := g.replica.shared.Runtime.Elapsed(), g.log.LastEntry()
 	if g.refusal.lastEntry != lastEntry {
 		g.refusal = appendRefusal{lastEntry, now}
 	}
@@ -143,6 +156,12 @@ func (g *group) hasDiskSpaceFor(message *raftpb.Message) bool {
 func (g *group) conflictsWithLog(entry *raftpb.Entry) bool {
 	term, err := g.log.Term(entry.GetIndex())
 	return err == nil && term != entry.GetTerm()
+}
+
+// changesStore is false for an entry that is empty, or has only results and the changes of transactions.
+func changesStore(entry *raftpb.Entry) bool {
+	decoded, err := kv.DecodeEntry(entry.Data)
+	return entry.GetType() != raftpb.EntryNormal || err == nil && (decoded.HasEffects() || len(decoded.Control) > 0)
 }
 
 // addsRows is false for an entry that is not a kv.Entry: an empty one, or a change of members.
