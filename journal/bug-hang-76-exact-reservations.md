@@ -10,4 +10,24 @@
 
 **Test.** `TestExactIncrementExcludesOthersOnlyUntilItsDeadline`.
 
-**Cost.** The counter still pauses for 12 s, which it did not in v0.5.0. A release reads its counter again, as it did there. Before cluster version 4, the lock is exclusive.
+A release reads its counter again, as it did in v0.5.0. Before cluster version 4, the lock is exclusive.
+
+## From 12 s to 1.5 s
+
+The counter still paused for 12 s, which it did not in v0.5.0. A second model shortened the time for which the first attempt can commit.
+
+- The prepare of an exact reservation sets a *commit deadline*, 1 s after its log time. The home aborts a commit unless its upper bound of the time precedes that. The attempt then starts again, so no value is withheld for a delay.
+- That abort is logged. The upper bound can fall with a new leader, which would apply a duplicate of the commit after its locks were released.
+- A commit that was evaluated in time can still take long to replicate, while the home serves reads without it. A client could see a later increment, and then miss this earlier transaction. Reads waited for entries older than 1.5 s; for these commits they wait from 0.3 s on.
+- Others join 0.5 s after the deadline. The lock waiter runs them again then, since no release wakes them.
+
+| Option | Why not |
+|---|---|
+| Withhold the value of a late commit | A program without contention would lose its value in every failover |
+| Shorten the lifetime of all attempts | An attempt that waits for locks, or runs on slow links, would never commit |
+| Always set a deadline | In an overload, or while clocks are disputed, every attempt would run twice. So one late commit turns deadlines off in its coordinator for 10 s. A home that fails in those still pauses the counter for 12 s |
+| No clock at all | Not possible. Without the home, only time can show that the first attempt will not commit after the others |
+
+**Tests.** `TestUncontendedCounterOutlastsUnavailableHome`, `TestCommitAfterItsDeadlineGetsNewCounterValue`, `TestReadWaitsForCommitThatLaterIncrementHasPassed` and `TestCommitThatHasMissedItsDeadlineNeverApplies`.
+
+**Cost.** A transaction with an exact reservation runs twice if its commit comes over 1 s after its prepare. The value of such a slow commit is exact only with a majority of correct clocks in both shards; before, the margin was 2 s. A leader that is frozen together with its clocks, while a second voter is down, can therefore return an inexact value after 1.5 s, and could after 12 s before. Confirming the time for each such commit would close that, at one more round trip for most checkouts. It was not built.

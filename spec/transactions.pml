@@ -128,7 +128,8 @@ end:
 		checkProperties() }
 	/* The home refuses the commit, or replays a result without a decision of this attempt. */
 	:: d_step { A.isCommitSent && !canCommit && !isCommit(A.decision) && !A.isAbortSent -> A.isAbortSent = true }
-	/* A waiter, a sweeper, or a coordinator in doubt has the home decide. Its request may be arbitrarily late. */
+	/* A waiter, a sweeper, or a coordinator in doubt has the home decide. Its request may be arbitrarily late.
+	 * The home does the same to a commit that may have missed its commit deadline, by a clock that need not be monotonic. */
 	:: d_step { (hasAbandonedIntent || A.isCommitSent) && A.decision == 0 && !A.isAbortSent ->
 #ifndef ABORT_NOT_LOGGED
 		A.decision = (A.isPastDeadline -> 0 : ABORTED);

@@ -1858,6 +1858,8 @@ type TxnPhase struct {
 	NoWait bool `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// This many of the part's first mutations take no reservation, because a later value must not be withheld.
 	ExactMutationCount uint32 `protobuf:"varint,211,opt,name=exact_mutation_count,json=exactMutationCount,proto3" json:"exact_mutation_count,omitempty"`
+	// The prepare may give the attempt a commit deadline. Cluster version 4.
+	AcceptsCommitDeadline bool `protobuf:"varint,11,opt,name=accepts_commit_deadline,json=acceptsCommitDeadline,proto3" json:"accepts_commit_deadline,omitempty"`
 	// The remaining fields are for a commit. These partitions hold writes of the attempt.
 	Participants []*TxnParticipant `protobuf:"bytes,4,rep,name=participants,proto3" json:"participants,omitempty"`
 	// The highest version that a prepare returned.
@@ -1875,6 +1877,8 @@ type TxnPhase struct {
 	PrecedingCount uint32 `protobuf:"varint,10,opt,name=preceding_count,json=precedingCount,proto3" json:"preceding_count,omitempty"`
 	// The number of the transaction's increments from the first reserved one on.
 	WithheldCounterCount uint32 `protobuf:"varint,210,opt,name=withheld_counter_count,json=withheldCounterCount,proto3" json:"withheld_counter_count,omitempty"`
+	// The earliest that a prepare returned, or zero. If that time may have passed, the home aborts the attempt.
+	CommitDeadlineMicros int64 `protobuf:"fixed64,12,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1937,6 +1941,13 @@ func (x *TxnPhase) GetExactMutationCount() uint32 {
 	return 0
 }
 
+func (x *TxnPhase) GetAcceptsCommitDeadline() bool {
+	if x != nil {
+		return x.AcceptsCommitDeadline
+	}
+	return false
+}
+
 func (x *TxnPhase) GetParticipants() []*TxnParticipant {
 	if x != nil {
 		return x.Participants
@@ -1996,6 +2007,13 @@ func (x *TxnPhase) GetPrecedingCount() uint32 {
 func (x *TxnPhase) GetWithheldCounterCount() uint32 {
 	if x != nil {
 		return x.WithheldCounterCount
+	}
+	return 0
+}
+
+func (x *TxnPhase) GetCommitDeadlineMicros() int64 {
+	if x != nil {
+		return x.CommitDeadlineMicros
 	}
 	return 0
 }
@@ -3781,6 +3799,8 @@ type Response struct {
 	Participant *TxnParticipant `protobuf:"bytes,52,opt,name=participant,proto3" json:"participant,omitempty"`
 	// Only between nodes: the encoded size of those locks.
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
+	// Only between nodes: that of a prepare's intent, or the one that a commit has missed.
+	CommitDeadlineMicros int64 `protobuf:"fixed64,351,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
 	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
 	// Only between nodes: that of the attempt's decision, whose commit_version is in version.
@@ -4000,6 +4020,13 @@ func (x *Response) GetParticipant() *TxnParticipant {
 func (x *Response) GetIntentBytes() uint32 {
 	if x != nil {
 		return x.IntentBytes
+	}
+	return 0
+}
+
+func (x *Response) GetCommitDeadlineMicros() int64 {
+	if x != nil {
+		return x.CommitDeadlineMicros
 	}
 	return 0
 }
@@ -4830,12 +4857,13 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\fR\x04home\x12'\n" +
 	"\x0fpriority_micros\x18\x04 \x01(\x10R\x0epriorityMicros\x12'\n" +
-	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\xa5\x05\n" +
+	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\x93\x06\n" +
 	"\bTxnPhase\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.TxnPhase.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x17\n" +
 	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x121\n" +
-	"\x14exact_mutation_count\x18\xd3\x01 \x01(\rR\x12exactMutationCount\x12>\n" +
+	"\x14exact_mutation_count\x18\xd3\x01 \x01(\rR\x12exactMutationCount\x126\n" +
+	"\x17accepts_commit_deadline\x18\v \x01(\bR\x15acceptsCommitDeadline\x12>\n" +
 	"\fparticipants\x18\x04 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12\x1f\n" +
 	"\vmin_version\x18\x05 \x01(\x04R\n" +
 	"minVersion\x12 \n" +
@@ -4846,7 +4874,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0erecord_indexes\x18\t \x03(\rR\rrecordIndexes\x12'\n" +
 	"\x0fpreceding_count\x18\n" +
 	" \x01(\rR\x0eprecedingCount\x125\n" +
-	"\x16withheld_counter_count\x18\xd2\x01 \x01(\rR\x14withheldCounterCount\"O\n" +
+	"\x16withheld_counter_count\x18\xd2\x01 \x01(\rR\x14withheldCounterCount\x124\n" +
+	"\x16commit_deadline_micros\x18\f \x01(\x10R\x14commitDeadlineMicros\"O\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PREPARE\x10\x01\x12\x0f\n" +
@@ -5041,7 +5070,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xf1\t\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xa8\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -5071,7 +5101,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
-	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x12(\n" +
+	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x125\n" +
+	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12(\n" +
 	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12;\n" +
 	"\vcommit_time\x18\xd2\x01 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
 	"commitTime\x12!\n" +

@@ -498,10 +498,12 @@ func (m *TxnPhase) CloneVT() *TxnPhase {
 	r.Attempt = m.Attempt.CloneVT()
 	r.NoWait = m.NoWait
 	r.ExactMutationCount = m.ExactMutationCount
+	r.AcceptsCommitDeadline = m.AcceptsCommitDeadline
 	r.MinVersion = m.MinVersion
 	r.Prepared = m.Prepared.CloneVT()
 	r.PrecedingCount = m.PrecedingCount
 	r.WithheldCounterCount = m.WithheldCounterCount
+	r.CommitDeadlineMicros = m.CommitDeadlineMicros
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]*TxnParticipant, len(rhs))
 		for k, v := range rhs {
@@ -1207,6 +1209,7 @@ func (m *Response) CloneVT() *Response {
 	r.ConflictIndex = m.ConflictIndex
 	r.Participant = m.Participant.CloneVT()
 	r.IntentBytes = m.IntentBytes
+	r.CommitDeadlineMicros = m.CommitDeadlineMicros
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.SpreadReads = m.SpreadReads
 	if rhs := m.Counters; rhs != nil {
@@ -2088,6 +2091,12 @@ func (this *TxnPhase) EqualVT(that *TxnPhase) bool {
 		}
 	}
 	if this.PrecedingCount != that.PrecedingCount {
+		return false
+	}
+	if this.AcceptsCommitDeadline != that.AcceptsCommitDeadline {
+		return false
+	}
+	if this.CommitDeadlineMicros != that.CommitDeadlineMicros {
 		return false
 	}
 	if this.WithheldCounterCount != that.WithheldCounterCount {
@@ -3110,6 +3119,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.WrittenByMicros != that.WrittenByMicros {
+		return false
+	}
+	if this.CommitDeadlineMicros != that.CommitDeadlineMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4578,6 +4590,22 @@ func (m *TxnPhase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.CommitDeadlineMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitDeadlineMicros))
+		i--
+		dAtA[i] = 0x61
+	}
+	if m.AcceptsCommitDeadline {
+		i--
+		if m.AcceptsCommitDeadline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.PrecedingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrecedingCount))
@@ -6338,6 +6366,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitDeadlineMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitDeadlineMicros))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf9
+	}
 	if m.WrittenByMicros != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WrittenByMicros))
@@ -7728,6 +7764,12 @@ func (m *TxnPhase) SizeVT() (n int) {
 	if m.PrecedingCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrecedingCount))
 	}
+	if m.AcceptsCommitDeadline {
+		n += 2
+	}
+	if m.CommitDeadlineMicros != 0 {
+		n += 9
+	}
 	if m.WithheldCounterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithheldCounterCount))
 	}
@@ -8504,6 +8546,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 3
 	}
 	if m.WrittenByMicros != 0 {
+		n += 10
+	}
+	if m.CommitDeadlineMicros != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -11857,6 +11902,36 @@ func (m *TxnPhase) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCommitDeadline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCommitDeadline = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
+			}
+			m.CommitDeadlineMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCounterCount", wireType)
@@ -17168,6 +17243,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WrittenByMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 351:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
+			}
+			m.CommitDeadlineMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21627,6 +21712,36 @@ func (m *TxnPhase) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCommitDeadline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCommitDeadline = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
+			}
+			m.CommitDeadlineMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCounterCount", wireType)
@@ -26867,6 +26982,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WrittenByMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 351:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
+			}
+			m.CommitDeadlineMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

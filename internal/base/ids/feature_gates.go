@@ -88,6 +88,9 @@ const FeatureCommitTimes = Feature(ClusterVersion4)
 // FeatureWithheldCounters allows a result to omit the values of reserved increments. An older leader reserves even without contention.
 const FeatureWithheldCounters = Feature(ClusterVersion4)
 
+// FeatureCommitDeadlines allows an intent to end its attempt before the attempt's own deadline.
+const FeatureCommitDeadlines = Feature(ClusterVersion4)
+
 // FeatureRestoreHistory allows a restore's write guards, and its record of what it has undone.
 const FeatureRestoreHistory = Feature(ClusterVersion4)
 

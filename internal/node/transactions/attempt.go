@@ -18,6 +18,10 @@ const firstCheckInterval = 10 * time.Millisecond
 // After maxTimeRefusalCount refusals of its attempts' deadlines, a transaction's shards evidently disagree on the time.
 const maxTimeRefusalCount = 16
 
+// After a commit has missed its deadline, a coordinator's attempts accept none for lateCommitPeriod.
+// Otherwise slow links, an overload or disputed clocks would abort each of them.
+const lateCommitPeriod = 10 * time.Second
+
 // maxIntentBytes is half of a shard's table, so that a transaction's intents fit wherever its partitions lie.
 const maxIntentBytes = 16 << 20
 
@@ -79,6 +83,8 @@ func (a *attempt) sendPhase(request *pb.Request, receive func(*pb.Response)) {
 func (a *attempt) sendPrepare(index int) {
 	a.prepared[index] = nil
 	prepare := a.newPhase(index, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, NoWait: a.stage == stageTrying})
+	prepare.Phase.AcceptsCommitDeadline = a.sender.Runtime.Elapsed() >= a.sender.lateCommitPeriodEnd &&
+		a.sender.GetClusterVersion().Allows(ids.FeatureCommitDeadlines)
 	a.sendPhase(&pb.Request{Txn: prepare}, func(response *pb.Response) { a.receivePrepared(index, response) })
 }
 
@@ -199,6 +205,9 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED && isApplied(response):
 		a.commitParts(participants, response.GetCommit())
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
+		if response.CommitDeadlineMicros != 0 {
+			a.sender.lateCommitPeriodEnd = a.sender.Runtime.Elapsed() + lateCommitPeriod
+		}
 		a.restartTransaction(response)
 		return
 	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && len(a.parts) > 1:

@@ -8,6 +8,8 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	resubscribeInterval = 20 * time.Millisecond
 	// A write can meet a lock that the replica has yet to apply. It runs again after unappliedDelay.
 	unappliedDelay = time.Millisecond
+	// The steps that wait for a settled, exact reservation run again every settledRetryInterval, because log time can lag.
+	settledRetryInterval = 200 * time.Millisecond
 )
 
 // blocker is an intent for whose release calls wait.
@@ -33,6 +37,8 @@ type blocker struct {
 	// oldTime is when the lock reaches maxClaimedLockAge, and isOld is set once its waiters have dropped their claims.
 	oldTime time.Duration
 	isOld   bool
+	// settledRetryTime is the earliest time for the next call of retryIfSettled to resume steps.
+	settledRetryTime time.Duration
 	// resolutionStart is zero until the first resolution.
 	resolutionStart time.Duration
 	isResolving     bool
@@ -67,11 +73,37 @@ func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) *b
 
 // measureLockAge does not count the attempt's wait for the lock, or each of a long queue would be aborted as soon as it has the key.
 func (w *LockWaiter) measureLockAge(holder *pb.LockHolder) time.Duration {
-	intent := w.sender.FindTable(holder.Participant.Key).GetTable().FindIntent(holder.Participant.Key, holder.Attempt.ID())
+	intent := w.findIntent(holder)
 	if intent == nil {
 		return 0
 	}
 	return max(w.sender.GetClusterTime().Sub(max(holder.Attempt.StartTime(), ids.Timestamp(intent.LogTimeMicros))), 0)
+}
+
+// findIntent returns nil unless the node leads the shard of holder, and has applied its prepare.
+func (w *LockWaiter) findIntent(holder *pb.LockHolder) *statepb.TxnIntent {
+	return w.sender.FindTable(holder.Participant.Key).GetTable().FindIntent(holder.Participant.Key, holder.Attempt.ID())
+}
+
+// retryIfSettled resumes the steps whose increments may have waited only for b's exact value.
+func (w *LockWaiter) retryIfSettled(b *blocker) {
+	now := w.sender.Runtime.Elapsed()
+	if len(b.holder.Participant.CounterKeys) == 0 || now < b.settledRetryTime {
+		return
+	}
+	intent := w.findIntent(b.holder)
+	if intent == nil || !txntable.IsSettled(intent, w.sender.GetClusterTime()) || !slices.ContainsFunc(intent.Locks, (*statepb.TxnLock).GetIsExact) {
+		return
+	}
+	var steps []*suspension
+	b.settledRetryTime, b.suspensions = now+settledRetryInterval, slices.DeleteFunc(b.suspensions, func(s *suspension) bool {
+		isStep := s.call != nil && s.call.mayHoldLocks()
+		if isStep {
+			steps = append(steps, s)
+		}
+		return isStep
+	})
+	w.resumeCalls(steps)
 }
 
 // addSuspension keeps the list within twice the calls that wait at once, however long the lock stays.
@@ -116,6 +148,7 @@ func (w *LockWaiter) subscribeToRelease(b *blocker) {
 			w.subscribeToRelease(b)
 			w.resolveIfDue(b)
 			w.dropClaimsIfOld(b)
+			w.retryIfSettled(b)
 		}
 	})
 }

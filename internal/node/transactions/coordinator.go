@@ -89,7 +89,7 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 	t.byteCount = request.EstimateBytes() + len(t.parts)*admission.RequestOverheadBytes
 	respond := func(response *pb.Response) {
 		t.setCharge(0)
-		response.Id, response.TxnState, response.ConflictIndex, response.CommitTime = request.Id, 0, 0, nil
+		response.Id, response.TxnState, response.ConflictIndex, response.CommitTime, response.CommitDeadlineMicros = request.Id, 0, 0, nil, 0
 		if !t.hasWrite() {
 			response.Version = 0
 		}

@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -130,6 +131,9 @@ func (p *plan) mergeResults(prepared []*pb.Response) *pb.TxnPhase {
 	for index := homeIndex + 1; index < len(p.parts); index++ {
 		if prepareTime := prepared[index].CommitTime; prepareTime.GetHybridTimeMicros() > merged.CommitTime.GetHybridTimeMicros() {
 			merged.CommitTime = prepareTime
+		}
+		if deadline := prepared[index].CommitDeadlineMicros; deadline != 0 {
+			phase.CommitDeadlineMicros = min(cmp.Or(phase.CommitDeadlineMicros, deadline), deadline)
 		}
 		if phase.MinVersion = max(phase.MinVersion, prepared[index].Version); p.parts[index].hasWrite {
 			phase.Participants = append(phase.Participants, prepared[index].Participant)

@@ -14,10 +14,11 @@ type sender struct {
 	counters *Counters
 	queue    *env.Queue
 	// windows and isSilentHome are nil unless the sender is a coordinator's.
-	windows      *windowTable
-	isSilentHome map[ids.ShardID]bool
-	requests     []*pb.Request
-	handlers     []responseHandler
+	windows             *windowTable
+	isSilentHome        map[ids.ShardID]bool
+	lateCommitPeriodEnd time.Duration
+	requests            []*pb.Request
+	handlers            []responseHandler
 }
 
 type responseHandler struct {

@@ -786,8 +786,10 @@ type TxnIntent struct {
 	LogTimeMicros int64 `protobuf:"fixed64,4,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
 	// This many versions directly below version were unanswered at the prepare, so their attempts had not committed.
 	UnansweredVersionCount uint64 `protobuf:"varint,320,opt,name=unanswered_version_count,json=unansweredVersionCount,proto3" json:"unanswered_version_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// If set, the home evaluates no commit of the attempt after this time. Cluster version 4.
+	CommitDeadlineMicros int64 `protobuf:"fixed64,5,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TxnIntent) Reset() {
@@ -851,6 +853,13 @@ func (x *TxnIntent) GetLogTimeMicros() int64 {
 func (x *TxnIntent) GetUnansweredVersionCount() uint64 {
 	if x != nil {
 		return x.UnansweredVersionCount
+	}
+	return 0
+}
+
+func (x *TxnIntent) GetCommitDeadlineMicros() int64 {
+	if x != nil {
+		return x.CommitDeadlineMicros
 	}
 	return 0
 }
@@ -2044,13 +2053,14 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\xeb\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xa1\x02\n" +
 	"\tTxnIntent\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\x12&\n" +
 	"\x0flog_time_micros\x18\x04 \x01(\x10R\rlogTimeMicros\x129\n" +
-	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\"\xe2\x02\n" +
+	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\x124\n" +
+	"\x16commit_deadline_micros\x18\x05 \x01(\x10R\x14commitDeadlineMicros\"\xe2\x02\n" +
 	"\aTxnLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +

@@ -258,6 +258,7 @@ func (m *TxnIntent) CloneVT() *TxnIntent {
 	r.Version = m.Version
 	r.LogTimeMicros = m.LogTimeMicros
 	r.UnansweredVersionCount = m.UnansweredVersionCount
+	r.CommitDeadlineMicros = m.CommitDeadlineMicros
 	if rhs := m.Attempt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.TxnAttempt }); ok {
 			r.Attempt = vtpb.CloneVT()
@@ -1035,6 +1036,9 @@ func (this *TxnIntent) EqualVT(that *TxnIntent) bool {
 		}
 	}
 	if this.LogTimeMicros != that.LogTimeMicros {
+		return false
+	}
+	if this.CommitDeadlineMicros != that.CommitDeadlineMicros {
 		return false
 	}
 	if this.UnansweredVersionCount != that.UnansweredVersionCount {
@@ -2412,6 +2416,12 @@ func (m *TxnIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x14
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.CommitDeadlineMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitDeadlineMicros))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.LogTimeMicros != 0 {
 		i -= 8
@@ -3863,6 +3873,9 @@ func (m *TxnIntent) SizeVT() (n int) {
 		}
 	}
 	if m.LogTimeMicros != 0 {
+		n += 9
+	}
+	if m.CommitDeadlineMicros != 0 {
 		n += 9
 	}
 	if m.UnansweredVersionCount != 0 {
@@ -5970,6 +5983,16 @@ func (m *TxnIntent) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LogTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
+			}
+			m.CommitDeadlineMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 320:
 			if wireType != 0 {
@@ -10116,6 +10139,16 @@ func (m *TxnIntent) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LogTimeMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
+			}
+			m.CommitDeadlineMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 320:
 			if wireType != 0 {

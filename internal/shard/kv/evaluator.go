@@ -86,15 +86,17 @@ type Evaluator struct {
 	loadFences           loadFences
 	receiptStarts        [][]byte
 	// answeredVersion is at least that of every write whose response has left.
-	answeredVersion ids.Version
+	answeredVersion     ids.Version
+	deadlineCommitIndex ids.Index
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
 	onExpiringRecord     func(userKey []byte, expiry, checkTime ids.Timestamp)
 
 	// The entry being built.
-	entry   entryBuilder
-	index   ids.Index
-	ttlBase ids.Timestamp
+	entry entryBuilder
+	index ids.Index
+	// latestTime is an upper bound of the present.
+	latestTime, ttlBase ids.Timestamp
 	// A deadline before deadlineTime has passed. shardTime equals it, unless the clocks have since been set back before it.
 	deadlineTime, shardTime ids.Timestamp
 
@@ -148,7 +150,8 @@ func (e *Evaluator) SetCompression(isEnabled bool) { e.entry.compressor.isEnable
 func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.index = index
 	e.entry.LogTime = max(e.entry.LogTime, now.Earliest)
-	e.ttlBase = max(e.entry.LogTime, now.Latest).Add(expiryGrace)
+	e.latestTime = max(e.entry.LogTime, now.Latest)
+	e.ttlBase = e.latestTime.Add(expiryGrace)
 	e.deadlineTime = max(e.entry.LogTime, now.Estimate)
 	if e.shardTime = e.deadlineTime; e.shardTime > now.Latest {
 		e.shardTime = max(now.Earliest, now.Estimate)

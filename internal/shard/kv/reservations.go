@@ -14,7 +14,7 @@ import (
 // Reservations run side by side, but the value of one depends on undecided attempts, even on those that begin later.
 // So increments overlap only while their counter is contended, and the results then withhold their values.
 //
-// Otherwise a reservation is exact, and excludes the others. It does so only until its attempt can no longer commit: any
+// Otherwise a reservation is exact, and excludes the others. It does so only until its intent has settled: any
 // later increment then follows it in the serial order, if it has committed. So an unavailable home does not stop the counter.
 
 const (
@@ -23,8 +23,6 @@ const (
 	contentionPeriod = time.Second
 	// maxContentionCount bounds a contentionTable. A counter that it forgets is found again within two transactions.
 	maxContentionCount = 1024
-	// exclusionMargin covers a home whose log time is behind that of the counter's shard.
-	exclusionMargin = 2 * time.Second
 )
 
 // contentionTable is a leader's own estimate, on which no result's correctness depends.
@@ -54,14 +52,9 @@ func (e *Evaluator) observeContention(key hashedKey, phase *pb.TxnPhase) bool {
 	return isShared
 }
 
-// admitsIncrements reports whether other reservations may join held. The age of the intent
-// counts as well as the attempt's deadline, which comes from the coordinator's clock.
+// admitsIncrements reports whether other reservations may join held.
 func admitsIncrements(held txntable.HeldLock, logTime ids.Timestamp) bool {
-	if !held.IsExact {
-		return held.Mode == statepb.TxnLock_MODE_RESERVED
-	}
-	startTime := max(held.Intent.Attempt.StartTime(), ids.Timestamp(held.Intent.LogTimeMicros))
-	return logTime.Sub(startTime) > pb.TxnAttemptLifetime+exclusionMargin
+	return held.Mode == statepb.TxnLock_MODE_RESERVED && (!held.IsExact || txntable.IsSettled(held.Intent, logTime))
 }
 
 // findReservations returns a lock for each increment that may share its key with those of other attempts.

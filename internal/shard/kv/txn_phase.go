@@ -50,6 +50,13 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 		}
 		return
 	}
+	if deadline := ids.Timestamp(phase.CommitDeadlineMicros); deadline != 0 && deadline < e.latestTime {
+		// Unlike log time, latestTime can fall. So the abort is logged, or a duplicate of the commit could still apply.
+		e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: phase.Attempt}})
+		setRejection(attemptAborted, response)
+		response.TxnState, response.CommitDeadlineMicros = pb.TxnState_TXN_STATE_ABORTED, phase.CommitDeadlineMicros
+		return
+	}
 	reservations := e.stagePhase(write, response)
 	switch {
 	case response.Outcome != pb.Outcome_OUTCOME_APPLIED:
@@ -141,7 +148,11 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	for index, key := range write.listOperandKeys() {
 		addLock(key.key, statepb.TxnLock_MODE_SHARED, nil, e.getRecord(key, &write.operands[index]).expiry)
 	}
+	if write.phase.AcceptsCommitDeadline && slices.ContainsFunc(intent.Locks, (*statepb.TxnLock).GetIsExact) {
+		intent.CommitDeadlineMicros = int64(e.entry.LogTime.Add(txntable.CommitTimeout))
+	}
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
+	response.CommitDeadlineMicros = intent.CommitDeadlineMicros
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
 	for _, lock := range intent.Locks {
 		if lock.IsExact {
@@ -155,7 +166,9 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.TxnLock, response *pb.Response) {
 	phase := write.phase
 	version := max(e.assignVersion(), ids.Version(phase.MinVersion))
-	e.entry.LastVersion, response.Version = version, uint64(version)
+	if e.entry.LastVersion, response.Version = version, uint64(version); phase.CommitDeadlineMicros != 0 {
+		e.deadlineCommitIndex = e.index
+	}
 	for index, staged := range e.staged {
 		if m := &write.mutations[index]; m.kind != pb.Mutation_KIND_GET {
 			if lock := reservations[index]; lock != nil && !bytes.Equal(lock.Value, staged.value) {
@@ -187,6 +200,9 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 		}
 	}
 }
+
+// GetDeadlineCommitIndex returns the index of the last entry that commits an attempt with a commit deadline, or zero.
+func (e *Evaluator) GetDeadlineCommitIndex() ids.Index { return e.deadlineCommitIndex }
 
 func insertElements[T any](list, elements []T, ascendingIndexes []uint32) []T {
 	for position, index := range ascendingIndexes {

@@ -76,8 +76,13 @@ func (p *readPipeline) getReadTime() ids.Timestamp {
 func (p *readPipeline) startRound() {
 	// A random ID cannot match a request of an earlier leader object in this term.
 	l, id := p.leader, p.leader.shared.Runtime.Uint64()
-	l.rejectExcess(admission.ExpiredFailure, p.StartRound(id, p.settled.Update(l.group.lastIndex, l.now), l.now)...)
+	l.rejectExcess(admission.ExpiredFailure, p.StartRound(id, p.updateSettledIndex(), l.now)...)
 	l.group.raft.RequestRead(id)
+}
+
+func (p *readPipeline) updateSettledIndex() ids.Index {
+	l := p.leader
+	return p.settled.Update(l.group.lastIndex, l.writes.GetDeadlineCommitIndex(), l.now)
 }
 
 func (p *readPipeline) finishJob(job *readJob) {
@@ -136,7 +141,7 @@ func (r *Replica) ReadShard(done func(*kv.ShardReader, error)) {
 // expire ends the reads that a stalled shard has held for too long.
 func (p *readPipeline) expire() {
 	l := p.leader
-	p.settled.Update(l.group.lastIndex, l.now)
+	p.updateSettledIndex()
 	l.rejectExcess(admission.ExpiredFailure, p.Waiting.RemoveExpired(l.now)...)
 	for class := range p.classes {
 		l.rejectExcess(admission.ExpiredFailure, p.classes[class].queue.RemoveExpired(l.now)...)

@@ -1,0 +1,35 @@
+package txntable
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// Only its home knows whether an intent has committed. But from the intent's settle time on, its attempt has either
+// taken its position in the serial order, or never will. A later request can therefore be ordered after it without the home.
+// Atomicity and the bounds of counters never depend on that time.
+
+const (
+	// CommitTimeout is the time from a prepare to the commit deadline that it may set.
+	CommitTimeout = time.Second
+	// The home's reads wait for a commit with a deadline from MaxCommitReadDelay after its evaluation on.
+	MaxCommitReadDelay = 300 * time.Millisecond
+	// clockMargin covers the offset between two correct clocks.
+	clockMargin = 200 * time.Millisecond
+	// logTimeMargin covers the wait of reads for any entry, and a home whose log time is behind.
+	logTimeMargin = 2 * time.Second
+)
+
+// GetSettleTime counts the age of the intent as well as the attempt's deadline, which comes from the coordinator's clock.
+func GetSettleTime(intent *statepb.TxnIntent) ids.Timestamp {
+	if intent.CommitDeadlineMicros != 0 {
+		return ids.Timestamp(intent.CommitDeadlineMicros).Add(MaxCommitReadDelay + clockMargin)
+	}
+	return max(intent.Attempt.StartTime(), ids.Timestamp(intent.LogTimeMicros)).Add(pb.TxnAttemptLifetime + logTimeMargin)
+}
+
+// IsSettled reports whether the settle time of intent precedes now.
+func IsSettled(intent *statepb.TxnIntent, now ids.Timestamp) bool { return GetSettleTime(intent) < now }
