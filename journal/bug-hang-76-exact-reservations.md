@@ -19,7 +19,8 @@ The counter still paused for 12 s, which it did not in v0.5.0. A second model sh
 - The prepare of an exact reservation sets a *commit deadline*, 1 s after its log time. The home aborts a commit unless its upper bound of the time precedes that. The attempt then starts again, so no value is withheld for a delay.
 - That abort is logged. The upper bound can fall with a new leader, which would apply a duplicate of the commit after its locks were released.
 - A commit that was evaluated in time can still take long to replicate, while the home serves reads without it. A client could see a later increment, and then miss this earlier transaction. Reads waited for entries older than 1.5 s; for these commits they wait from 0.3 s on.
-- Others join 0.5 s after the deadline. The lock waiter runs them again then, since no release wakes them.
+- Others join 0.5 s after the deadline, and only once the home has left a resolution unanswered for 0.45 s. The first version lacked that condition. In the simulation, a restarted attempt then joined its own aborted one, and lost its value without any contention.
+- The abort is kept only until the commit deadline. With the attempt's own, a coordinator's fast clock kept it for as long as its error.
 
 | Option | Why not |
 |---|---|

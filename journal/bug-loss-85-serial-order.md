@@ -51,5 +51,4 @@ Another model looked for a fix that keeps thousands of checkouts a second on one
 | Ask the homes of later intents too, and send the transactions whose order is unknown in one response | An answer "undecided" orders B only after the commits that were known before the question. Each newly committed member needs another round about the rest, so the group never closes while checkouts overlap. The events within it would still be unordered |
 | Order by hybrid time, which clients pass on | The order may also pass between two clients by other means, which only a wait for the clocks' error covers |
 
-HANG-65 is not subject to that argument. A write could pass an intent whose home is unavailable if its event were kept in the shard's replicated state, and logged after the intent's release.
-That needs a bounded buffer which survives splits, merges and snapshots, a new kind of effect, and still a wait for reserved counters. It has not been built.
+HANG-65 is not subject to that argument, and has been [fixed](bug-hang-65-postponed-events.md).

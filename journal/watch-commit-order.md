@@ -40,14 +40,7 @@ by the first release. If the one that prepared first then read the other's write
 Sorting by commit version would fix that case, but breaks real time unless every prepare asks too, and still misses a dependency
 through a client. An exact order needs a step in each participant between the last lock and the commit, or locks on partitions.
 
-While a home has no leader, writes wait in the watched partitions that hold its intents, and not only those of the locked keys (HANG-65, open;
-`TestKnownBugWatchedPartitionWaitsForUnavailableHome`). Three ways out were considered, and none was built:
-
-| Way | Why not |
-|---|---|
-| The write passes, and its event waits | The first option above: the log is then out of order, and a reserved counter's values never existed in the promised one |
-| The write passes after 2 s, and the partition's watches end as too old | A cursor would no longer survive a failover, and a counter that follows expiries would lose them |
-| Nothing is readable before the watched parts are released | It locks the home; see [bug-loss-85-serial-order.md](bug-loss-85-serial-order.md) |
+While a home had no leader, writes waited in the watched partitions that held its intents. Now [only their events do](bug-hang-65-postponed-events.md).
 
 ## Checks
 

@@ -25,16 +25,3 @@ func TestKnownBugWatchContradictsSerialOrder(t *testing.T) {
 		s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, leftSeat) < s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, neighborSeat)
 	knownbugs.ExpectFailure(t, "LOSS-85", isInverted, "the watch reported a transaction before the one whose write it had read")
 }
-
-// The write shares no key with the transaction, and its own shard is healthy.
-func TestKnownBugWatchedPartitionWaitsForUnavailableHome(t *testing.T) {
-	t.Parallel()
-	s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
-	s.establishWatch(s.other, &pb.WatchRequest{Start: []byte(FormatTxnKey(leftPartition, ""))})
-	s.prepareTxn(newCheckout("first", homeSeat, leftSeat))
-	homeID := s.FindRoute(homeSeat).Shard.Id
-	s.Network.Drop(func(p *Packet) bool { return p.Message.Replica.GetShardId() == homeID })
-	write := s.sendTxn(s.other, newCheckout("second", neighborSeat))
-	s.RunFor(maxLockDelay)
-	knownbugs.ExpectFailure(t, "HANG-65", !write.IsApplied(), "a write to an unlocked key of a watched partition waited for the home of a transaction")
-}

@@ -2283,7 +2283,9 @@ type CommitOrder struct {
 	ThroughVersion uint64 `protobuf:"varint,1,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
 	ShardEnd       []byte `protobuf:"bytes,2,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`
 	// The ascending id_low of attempts that were undecided after the write was sent. Their intents do not count.
-	UndecidedIds  []uint64 `protobuf:"fixed64,3,rep,packed,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
+	UndecidedIds []uint64 `protobuf:"fixed64,3,rep,packed,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
+	// A home has not answered, so the write may join exact reservations that have settled, and postpone its events behind settled intents. Cluster version 4.
+	PassesSettled bool `protobuf:"varint,4,opt,name=passes_settled,json=passesSettled,proto3" json:"passes_settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2339,13 @@ func (x *CommitOrder) GetUndecidedIds() []uint64 {
 		return x.UndecidedIds
 	}
 	return nil
+}
+
+func (x *CommitOrder) GetPassesSettled() bool {
+	if x != nil {
+		return x.PassesSettled
+	}
+	return false
 }
 
 // Failure explains a rejected or unknown outcome.
@@ -3609,7 +3618,7 @@ type Request struct {
 	ViaGateway bool `protobuf:"varint,40,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
 	// The sender has chosen a follower for this read, after Response.spread_reads.
 	ToFollower bool `protobuf:"varint,70,opt,name=to_follower,json=toFollower,proto3" json:"to_follower,omitempty"`
-	// Only between nodes, for a write that has failed with Failure.order.
+	// Only between nodes, for a write that has failed with Failure.order, or has waited for an exact reservation.
 	Order         *CommitOrder `protobuf:"bytes,320,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4907,11 +4916,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fKIND_RELEASE\x10\x02\x12\x0f\n" +
 	"\vKIND_FORGET\x10\x03\x12\x0f\n" +
 	"\n" +
-	"KIND_QUERY\x10\xc0\x02\"x\n" +
+	"KIND_QUERY\x10\xc0\x02\"\x9f\x01\n" +
 	"\vCommitOrder\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x1b\n" +
 	"\tshard_end\x18\x02 \x01(\fR\bshardEnd\x12#\n" +
-	"\rundecided_ids\x18\x03 \x03(\x06R\fundecidedIds\"\xc0\x05\n" +
+	"\rundecided_ids\x18\x03 \x03(\x06R\fundecidedIds\x12%\n" +
+	"\x0epasses_settled\x18\x04 \x01(\bR\rpassesSettled\"\xc0\x05\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -645,6 +645,7 @@ func (m *CommitOrder) CloneVT() *CommitOrder {
 	}
 	r := new(CommitOrder)
 	r.ThroughVersion = m.ThroughVersion
+	r.PassesSettled = m.PassesSettled
 	if rhs := m.ShardEnd; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2253,6 +2254,9 @@ func (this *CommitOrder) EqualVT(that *CommitOrder) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.PassesSettled != that.PassesSettled {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4982,6 +4986,16 @@ func (m *CommitOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassesSettled {
+		i--
+		if m.PassesSettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.UndecidedIds) > 0 {
 		for iNdEx := len(m.UndecidedIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -7890,6 +7904,9 @@ func (m *CommitOrder) SizeVT() (n int) {
 	}
 	if len(m.UndecidedIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UndecidedIds)*8)) + len(m.UndecidedIds)*8
+	}
+	if m.PassesSettled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12720,6 +12737,26 @@ func (m *CommitOrder) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UndecidedIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassesSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassesSettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22519,6 +22556,26 @@ func (m *CommitOrder) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UndecidedIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassesSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassesSettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

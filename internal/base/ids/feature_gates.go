@@ -91,6 +91,9 @@ const FeatureWithheldCounters = Feature(ClusterVersion4)
 // FeatureCommitDeadlines allows an intent to end its attempt before the attempt's own deadline.
 const FeatureCommitDeadlines = Feature(ClusterVersion4)
 
+// FeaturePostponedEvents allows effects that only the store, or only a watch, sees, and the postponed writes of a transaction table.
+const FeaturePostponedEvents = Feature(ClusterVersion4)
+
 // FeatureRestoreHistory allows a restore's write guards, and its record of what it has undone.
 const FeatureRestoreHistory = Feature(ClusterVersion4)
 

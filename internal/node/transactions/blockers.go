@@ -24,6 +24,8 @@ const (
 	resubscribeInterval = 20 * time.Millisecond
 	// A write can meet a lock that the replica has yet to apply. It runs again after unappliedDelay.
 	unappliedDelay = time.Millisecond
+	// A resolution that has lasted for minSilentTime justifies a withheld value. It begins 0.5 s before an intent with a commit deadline settles.
+	minSilentTime = 450 * time.Millisecond
 	// The steps that wait for a settled, exact reservation run again every settledRetryInterval, because log time can lag.
 	settledRetryInterval = 200 * time.Millisecond
 )
@@ -85,10 +87,10 @@ func (w *LockWaiter) findIntent(holder *pb.LockHolder) *statepb.TxnIntent {
 	return w.sender.FindTable(holder.Participant.Key).GetTable().FindIntent(holder.Participant.Key, holder.Attempt.ID())
 }
 
-// retryIfSettled resumes the steps whose increments may have waited only for b's exact value.
+// retryIfSettled lets the steps that wait for b join its exact reservations, if its home does not answer.
 func (w *LockWaiter) retryIfSettled(b *blocker) {
 	now := w.sender.Runtime.Elapsed()
-	if len(b.holder.Participant.CounterKeys) == 0 || now < b.settledRetryTime {
+	if len(b.holder.Participant.CounterKeys) == 0 || now < b.settledRetryTime || b.resolutionStart == 0 || now-b.resolutionStart < minSilentTime {
 		return
 	}
 	intent := w.findIntent(b.holder)
@@ -99,7 +101,8 @@ func (w *LockWaiter) retryIfSettled(b *blocker) {
 	b.settledRetryTime, b.suspensions = now+settledRetryInterval, slices.DeleteFunc(b.suspensions, func(s *suspension) bool {
 		isStep := s.call != nil && s.call.mayHoldLocks()
 		if isStep {
-			steps = append(steps, s)
+			s.call.order = cmp.Or(s.call.order.CloneVT(), &pb.CommitOrder{})
+			s.call.order.PassesSettled, steps = true, append(steps, s)
 		}
 		return isStep
 	})

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 )
+
+// A round gives up the query about a settled intent after maxQueryTime, which covers the second path to a home.
+const maxQueryTime = 700 * time.Millisecond
 
 // orderQueue has the writes to one watched partition that must follow its committed intents; see kv/commit_order.go.
 // It serves them in rounds. A round asks the homes about the intents, and then sends the releases and the writes
@@ -40,7 +45,10 @@ type orderRound struct {
 	// lastVersion is the highest among the intents at the start.
 	lastVersion     uint64
 	unansweredCount int
-	cancelTimer     func()
+	startTime       time.Duration
+	// passesSettled is set once the round has given up a query.
+	passesSettled bool
+	cancelTimer   func()
 }
 
 // orderedStep is a waiting call, or else a release that the round adds. It follows the intents through throughVersion.
@@ -56,7 +64,10 @@ type decisionQuery struct {
 }
 
 func (w *LockWaiter) awaitOrder(c *waitingCall, failure *pb.Failure) {
-	c.order = &pb.CommitOrder{ThroughVersion: failure.Order.ThroughVersion, ShardEnd: failure.Order.ShardEnd, UndecidedIds: c.order.GetUndecidedIds()}
+	c.order = &pb.CommitOrder{
+		ThroughVersion: failure.Order.ThroughVersion, ShardEnd: failure.Order.ShardEnd,
+		UndecidedIds: c.order.GetUndecidedIds(), PassesSettled: c.order.GetPassesSettled(),
+	}
 	partition := keys.GetPartitionRange(failure.LockHolders[0].Participant.Key)
 	queue := w.orderQueues[string(partition.Start)]
 	if queue == nil {
@@ -80,7 +91,7 @@ func (w *LockWaiter) advanceQueue(queue *orderQueue) {
 }
 
 func (w *LockWaiter) startRound(queue *orderQueue) {
-	r := &orderRound{waiter: w, queue: queue, cancelTimer: func() {}}
+	r := &orderRound{waiter: w, queue: queue, startTime: w.sender.Runtime.Elapsed(), cancelTimer: func() {}}
 	table, isCovered := r.findTable(), map[pb.TxnAttemptID]bool{}
 	var throughVersion, ownVersion uint64
 	for _, waiting := range queue.queued {
@@ -136,12 +147,23 @@ func (r *orderRound) reviewQueries() {
 	for _, query := range r.queries {
 		if intent := query.intent; !hasCalls || table.FindIntent(intent.Locks[0].Key, intent.Attempt.ID()) == nil {
 			r.finishQuery(query)
+		} else if !query.isAnswered && r.mayPassIntent(table, intent) {
+			if r.passesSettled = true; !table.HasPostponedWrites(r.queue.partition) { // The events wait for its release.
+				r.waiter.sender.resolveHolder(txntable.DescribeHolder(intent), ignoreResponse)
+			}
+			r.finishQuery(query)
 		} else if !query.isInFlight && !query.isAnswered {
 			query.isInFlight = true
 			request := &pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_QUERY, Attempt: intent.Attempt}}
 			r.waiter.sender.sendRequest(request, responseHandler{receive: func(response *pb.Response) { r.receiveDecision(query, response) }})
 		}
 	}
+}
+
+func (r *orderRound) mayPassIntent(table *txntable.Table, intent *statepb.TxnIntent) bool {
+	s := r.waiter.sender
+	return (s.Runtime.Elapsed()-r.startTime >= maxQueryTime || table.HasPostponedWrites(r.queue.partition)) &&
+		txntable.IsSettled(intent, s.GetClusterTime()) && s.GetClusterVersion().Allows(ids.FeaturePostponedEvents)
 }
 
 func (r *orderRound) receiveDecision(query *decisionQuery, response *pb.Response) {
@@ -175,9 +197,10 @@ func (r *orderRound) sendSteps() {
 	slices.SortStableFunc(r.steps, func(a, b orderedStep) int { return cmp.Compare(a.throughVersion, b.throughVersion) })
 	for _, step := range r.steps {
 		if step.waiting == nil {
-			r.sendRelease(&pb.Request{Resolution: step.release, Order: &pb.CommitOrder{UndecidedIds: r.undecidedIDs}}, ignoreResponse)
+			r.sendRelease(&pb.Request{Resolution: step.release, Order: &pb.CommitOrder{UndecidedIds: r.undecidedIDs, PassesSettled: r.passesSettled}}, ignoreResponse)
 		} else if c := step.waiting.call; c != nil {
 			c.endSuspension()
+			c.order.PassesSettled = c.order.PassesSettled || r.passesSettled
 			if c.order.UndecidedIds = mergeIDs(c.order.UndecidedIds, r.undecidedIDs); c.Request.Resolution == nil {
 				w.executeCall(c)
 			} else {

@@ -77,7 +77,7 @@ func (x TxnLock_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnLock_Mode.Descriptor instead.
 func (TxnLock_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Catalog_State int32
@@ -153,7 +153,7 @@ func (x Catalog_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_State.Descriptor instead.
 func (Catalog_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // What, besides a snapshot, returns a damaged replica to service.
@@ -210,7 +210,7 @@ func (x Catalog_Damage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Damage.Descriptor instead.
 func (Catalog_Damage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12, 1}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13, 1}
 }
 
 // Applied is the replicated state that is not a row, as of one log index.
@@ -434,10 +434,14 @@ type TxnChange struct {
 	// A restore has replaced this range together with the others, so the links between them get its version. Cluster version 4.
 	RenewedLinks *v1.TxnLink `protobuf:"bytes,280,opt,name=renewed_links,json=renewedLinks,proto3" json:"renewed_links,omitempty"`
 	// These two replace their like in their range. Cluster version 4.
-	WriteGuard    *WriteGuard   `protobuf:"bytes,281,opt,name=write_guard,json=writeGuard,proto3" json:"write_guard,omitempty"`
-	UndoneWrites  *UndoneWrites `protobuf:"bytes,282,opt,name=undone_writes,json=undoneWrites,proto3" json:"undone_writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteGuard   *WriteGuard   `protobuf:"bytes,281,opt,name=write_guard,json=writeGuard,proto3" json:"write_guard,omitempty"`
+	UndoneWrites *UndoneWrites `protobuf:"bytes,282,opt,name=undone_writes,json=undoneWrites,proto3" json:"undone_writes,omitempty"`
+	// Appends to the postponed writes of its partition. Cluster version 4.
+	PostponedWrite *PostponedWrite `protobuf:"bytes,350,opt,name=postponed_write,json=postponedWrite,proto3" json:"postponed_write,omitempty"`
+	// Removes the postponed writes of this partition, whose events are in the entry. Cluster version 4.
+	ReportedPartition []byte `protobuf:"bytes,351,opt,name=reported_partition,json=reportedPartition,proto3" json:"reported_partition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TxnChange) Reset() {
@@ -547,6 +551,108 @@ func (x *TxnChange) GetUndoneWrites() *UndoneWrites {
 	return nil
 }
 
+func (x *TxnChange) GetPostponedWrite() *PostponedWrite {
+	if x != nil {
+		return x.PostponedWrite
+	}
+	return nil
+}
+
+func (x *TxnChange) GetReportedPartition() []byte {
+	if x != nil {
+		return x.ReportedPartition
+	}
+	return nil
+}
+
+// PostponedWrite has the events of one applied request in one partition, which no watch has seen yet.
+type PostponedWrite struct {
+	state  protoimpl.MessageState  `protogen:"open.v1"`
+	Events []*PostponedWrite_Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// The request follows each intent through this version that had settled before this log time.
+	ThroughVersion uint64 `protobuf:"varint,2,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
+	LogTimeMicros  int64  `protobuf:"fixed64,3,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
+	// For a release: the version and the settle time of its intent.
+	IntentVersion    uint64 `protobuf:"varint,4,opt,name=intent_version,json=intentVersion,proto3" json:"intent_version,omitempty"`
+	SettleTimeMicros int64  `protobuf:"fixed64,5,opt,name=settle_time_micros,json=settleTimeMicros,proto3" json:"settle_time_micros,omitempty"`
+	// None of the events committed or expired before this time.
+	EarliestMicros int64 `protobuf:"fixed64,6,opt,name=earliest_micros,json=earliestMicros,proto3" json:"earliest_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PostponedWrite) Reset() {
+	*x = PostponedWrite{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostponedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostponedWrite) ProtoMessage() {}
+
+func (x *PostponedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostponedWrite.ProtoReflect.Descriptor instead.
+func (*PostponedWrite) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PostponedWrite) GetEvents() []*PostponedWrite_Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *PostponedWrite) GetThroughVersion() uint64 {
+	if x != nil {
+		return x.ThroughVersion
+	}
+	return 0
+}
+
+func (x *PostponedWrite) GetLogTimeMicros() int64 {
+	if x != nil {
+		return x.LogTimeMicros
+	}
+	return 0
+}
+
+func (x *PostponedWrite) GetIntentVersion() uint64 {
+	if x != nil {
+		return x.IntentVersion
+	}
+	return 0
+}
+
+func (x *PostponedWrite) GetSettleTimeMicros() int64 {
+	if x != nil {
+		return x.SettleTimeMicros
+	}
+	return 0
+}
+
+func (x *PostponedWrite) GetEarliestMicros() int64 {
+	if x != nil {
+		return x.EarliestMicros
+	}
+	return 0
+}
+
 // WriteGuard says whether a key of its range may have been written since a restore into an empty cluster began.
 type WriteGuard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +667,7 @@ type WriteGuard struct {
 
 func (x *WriteGuard) Reset() {
 	*x = WriteGuard{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +679,7 @@ func (x *WriteGuard) String() string {
 func (*WriteGuard) ProtoMessage() {}
 
 func (x *WriteGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +692,7 @@ func (x *WriteGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteGuard.ProtoReflect.Descriptor instead.
 func (*WriteGuard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriteGuard) GetStart() []byte {
@@ -636,7 +742,7 @@ type UndoneWrites struct {
 
 func (x *UndoneWrites) Reset() {
 	*x = UndoneWrites{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +754,7 @@ func (x *UndoneWrites) String() string {
 func (*UndoneWrites) ProtoMessage() {}
 
 func (x *UndoneWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +767,7 @@ func (x *UndoneWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneWrites.ProtoReflect.Descriptor instead.
 func (*UndoneWrites) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UndoneWrites) GetStart() []byte {
@@ -725,7 +831,7 @@ type TxnReference struct {
 
 func (x *TxnReference) Reset() {
 	*x = TxnReference{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +843,7 @@ func (x *TxnReference) String() string {
 func (*TxnReference) ProtoMessage() {}
 
 func (x *TxnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +856,7 @@ func (x *TxnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnReference.ProtoReflect.Descriptor instead.
 func (*TxnReference) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TxnReference) GetIdHigh() uint64 {
@@ -794,7 +900,7 @@ type TxnIntent struct {
 
 func (x *TxnIntent) Reset() {
 	*x = TxnIntent{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +912,7 @@ func (x *TxnIntent) String() string {
 func (*TxnIntent) ProtoMessage() {}
 
 func (x *TxnIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +925,7 @@ func (x *TxnIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnIntent.ProtoReflect.Descriptor instead.
 func (*TxnIntent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TxnIntent) GetAttempt() *v1.TxnAttempt {
@@ -884,7 +990,7 @@ type TxnLock struct {
 
 func (x *TxnLock) Reset() {
 	*x = TxnLock{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1002,7 @@ func (x *TxnLock) String() string {
 func (*TxnLock) ProtoMessage() {}
 
 func (x *TxnLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1015,7 @@ func (x *TxnLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLock.ProtoReflect.Descriptor instead.
 func (*TxnLock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TxnLock) GetKey() []byte {
@@ -989,7 +1095,7 @@ type TxnDecision struct {
 
 func (x *TxnDecision) Reset() {
 	*x = TxnDecision{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1107,7 @@ func (x *TxnDecision) String() string {
 func (*TxnDecision) ProtoMessage() {}
 
 func (x *TxnDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1120,7 @@ func (x *TxnDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnDecision.ProtoReflect.Descriptor instead.
 func (*TxnDecision) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TxnDecision) GetAttempt() *v1.TxnAttempt {
@@ -1066,7 +1172,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1184,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1197,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Control) GetCommand() isControl_Command {
@@ -1258,7 +1364,7 @@ type SplitCommit struct {
 
 func (x *SplitCommit) Reset() {
 	*x = SplitCommit{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1376,7 @@ func (x *SplitCommit) String() string {
 func (*SplitCommit) ProtoMessage() {}
 
 func (x *SplitCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1389,7 @@ func (x *SplitCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommit.ProtoReflect.Descriptor instead.
 func (*SplitCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitCommit) GetSplitId() uint64 {
@@ -1326,7 +1432,7 @@ type SplitAbort struct {
 
 func (x *SplitAbort) Reset() {
 	*x = SplitAbort{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1444,7 @@ func (x *SplitAbort) String() string {
 func (*SplitAbort) ProtoMessage() {}
 
 func (x *SplitAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1457,7 @@ func (x *SplitAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitAbort.ProtoReflect.Descriptor instead.
 func (*SplitAbort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitAbort) GetSplitId() uint64 {
@@ -1409,7 +1515,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1527,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1540,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Catalog) GetFormatVersion() uint32 {
@@ -1540,7 +1646,7 @@ type TombstonePage struct {
 
 func (x *TombstonePage) Reset() {
 	*x = TombstonePage{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1658,7 @@ func (x *TombstonePage) String() string {
 func (*TombstonePage) ProtoMessage() {}
 
 func (x *TombstonePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1671,7 @@ func (x *TombstonePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonePage.ProtoReflect.Descriptor instead.
 func (*TombstonePage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TombstonePage) GetFormatVersion() uint32 {
@@ -1615,7 +1721,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1733,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1746,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -1748,7 +1854,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1866,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1879,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryFence) GetEpoch() uint64 {
@@ -1812,7 +1918,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1930,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1943,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerPosition) GetNodeId() uint64 {
@@ -1894,7 +2000,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2012,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2025,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -1943,6 +2049,68 @@ func (x *PeerEpoch) GetIsMonotonic() bool {
 	return false
 }
 
+type PostponedWrite_Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its version is zero for a deletion.
+	Record   *v1.Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	IsExpiry bool       `protobuf:"varint,2,opt,name=is_expiry,json=isExpiry,proto3" json:"is_expiry,omitempty"`
+	// Set for a reserved increment.
+	ReservedDelta *int64 `protobuf:"zigzag64,3,opt,name=reserved_delta,json=reservedDelta,proto3,oneof" json:"reserved_delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostponedWrite_Event) Reset() {
+	*x = PostponedWrite_Event{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostponedWrite_Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostponedWrite_Event) ProtoMessage() {}
+
+func (x *PostponedWrite_Event) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostponedWrite_Event.ProtoReflect.Descriptor instead.
+func (*PostponedWrite_Event) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *PostponedWrite_Event) GetRecord() *v1.Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *PostponedWrite_Event) GetIsExpiry() bool {
+	if x != nil {
+		return x.IsExpiry
+	}
+	return false
+}
+
+func (x *PostponedWrite_Event) GetReservedDelta() int64 {
+	if x != nil && x.ReservedDelta != nil {
+		return *x.ReservedDelta
+	}
+	return 0
+}
+
 type RecoveryFence_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1954,7 +2122,7 @@ type RecoveryFence_Shard struct {
 
 func (x *RecoveryFence_Shard) Reset() {
 	*x = RecoveryFence_Shard{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2134,7 @@ func (x *RecoveryFence_Shard) String() string {
 func (*RecoveryFence_Shard) ProtoMessage() {}
 
 func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2147,7 @@ func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence_Shard.ProtoReflect.Descriptor instead.
 func (*RecoveryFence_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *RecoveryFence_Shard) GetId() uint64 {
@@ -2020,7 +2188,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12start_is_automatic\x18\xbf\x01 \x01(\bR\x10startIsAutomatic\"C\n" +
 	"\n" +
 	"TxnChanges\x125\n" +
-	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xd3\x04\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.splitkv.state.v1.TxnChangeR\achanges\"\xcf\x05\n" +
 	"\tTxnChange\x123\n" +
 	"\x06intent\x18\x01 \x01(\v2\x1b.splitkv.state.v1.TxnIntentR\x06intent\x128\n" +
 	"\arelease\x18\x02 \x01(\v2\x1e.splitkv.state.v1.TxnReferenceR\arelease\x129\n" +
@@ -2033,7 +2201,21 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rrenewed_links\x18\x98\x02 \x01(\v2\x13.splitkv.v1.TxnLinkR\frenewedLinks\x12>\n" +
 	"\vwrite_guard\x18\x99\x02 \x01(\v2\x1c.splitkv.state.v1.WriteGuardR\n" +
 	"writeGuard\x12D\n" +
-	"\rundone_writes\x18\x9a\x02 \x01(\v2\x1e.splitkv.state.v1.UndoneWritesR\fundoneWrites\"r\n" +
+	"\rundone_writes\x18\x9a\x02 \x01(\v2\x1e.splitkv.state.v1.UndoneWritesR\fundoneWrites\x12J\n" +
+	"\x0fpostponed_write\x18\xde\x02 \x01(\v2 .splitkv.state.v1.PostponedWriteR\x0epostponedWrite\x12.\n" +
+	"\x12reported_partition\x18\xdf\x02 \x01(\fR\x11reportedPartition\"\xb1\x03\n" +
+	"\x0ePostponedWrite\x12>\n" +
+	"\x06events\x18\x01 \x03(\v2&.splitkv.state.v1.PostponedWrite.EventR\x06events\x12'\n" +
+	"\x0fthrough_version\x18\x02 \x01(\x04R\x0ethroughVersion\x12&\n" +
+	"\x0flog_time_micros\x18\x03 \x01(\x10R\rlogTimeMicros\x12%\n" +
+	"\x0eintent_version\x18\x04 \x01(\x04R\rintentVersion\x12,\n" +
+	"\x12settle_time_micros\x18\x05 \x01(\x10R\x10settleTimeMicros\x12'\n" +
+	"\x0fearliest_micros\x18\x06 \x01(\x10R\x0eearliestMicros\x1a\x8f\x01\n" +
+	"\x05Event\x12*\n" +
+	"\x06record\x18\x01 \x01(\v2\x12.splitkv.v1.RecordR\x06record\x12\x1b\n" +
+	"\tis_expiry\x18\x02 \x01(\bR\bisExpiry\x12*\n" +
+	"\x0ereserved_delta\x18\x03 \x01(\x12H\x00R\rreservedDelta\x88\x01\x01B\x11\n" +
+	"\x0f_reserved_delta\"r\n" +
 	"\n" +
 	"WriteGuard\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -2202,7 +2384,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(TxnLock_Mode)(0),             // 0: splitkv.state.v1.TxnLock.Mode
 	(Catalog_State)(0),            // 1: splitkv.state.v1.Catalog.State
@@ -2210,76 +2392,82 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*Applied)(nil),               // 3: splitkv.state.v1.Applied
 	(*TxnChanges)(nil),            // 4: splitkv.state.v1.TxnChanges
 	(*TxnChange)(nil),             // 5: splitkv.state.v1.TxnChange
-	(*WriteGuard)(nil),            // 6: splitkv.state.v1.WriteGuard
-	(*UndoneWrites)(nil),          // 7: splitkv.state.v1.UndoneWrites
-	(*TxnReference)(nil),          // 8: splitkv.state.v1.TxnReference
-	(*TxnIntent)(nil),             // 9: splitkv.state.v1.TxnIntent
-	(*TxnLock)(nil),               // 10: splitkv.state.v1.TxnLock
-	(*TxnDecision)(nil),           // 11: splitkv.state.v1.TxnDecision
-	(*Control)(nil),               // 12: splitkv.state.v1.Control
-	(*SplitCommit)(nil),           // 13: splitkv.state.v1.SplitCommit
-	(*SplitAbort)(nil),            // 14: splitkv.state.v1.SplitAbort
-	(*Catalog)(nil),               // 15: splitkv.state.v1.Catalog
-	(*TombstonePage)(nil),         // 16: splitkv.state.v1.TombstonePage
-	(*Identity)(nil),              // 17: splitkv.state.v1.Identity
-	(*RecoveryFence)(nil),         // 18: splitkv.state.v1.RecoveryFence
-	(*PeerPosition)(nil),          // 19: splitkv.state.v1.PeerPosition
-	(*PeerEpoch)(nil),             // 20: splitkv.state.v1.PeerEpoch
-	(*RecoveryFence_Shard)(nil),   // 21: splitkv.state.v1.RecoveryFence.Shard
-	(*v1.Shard)(nil),              // 22: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 23: splitkv.v1.Split
-	(*WatchLease)(nil),            // 24: splitkv.state.v1.WatchLease
-	(*v1.ArchivePosition)(nil),    // 25: splitkv.v1.ArchivePosition
-	(*v1.RestoreFence)(nil),       // 26: splitkv.v1.RestoreFence
-	(*v1.TxnLink)(nil),            // 27: splitkv.v1.TxnLink
-	(*v1.TxnAttempt)(nil),         // 28: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 29: splitkv.v1.TxnParticipant
-	(*v1.TxnCommitTime)(nil),      // 30: splitkv.v1.TxnCommitTime
-	(*v1.SetCopyRateRequest)(nil), // 31: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 32: splitkv.state.v1.RetainedLog
+	(*PostponedWrite)(nil),        // 6: splitkv.state.v1.PostponedWrite
+	(*WriteGuard)(nil),            // 7: splitkv.state.v1.WriteGuard
+	(*UndoneWrites)(nil),          // 8: splitkv.state.v1.UndoneWrites
+	(*TxnReference)(nil),          // 9: splitkv.state.v1.TxnReference
+	(*TxnIntent)(nil),             // 10: splitkv.state.v1.TxnIntent
+	(*TxnLock)(nil),               // 11: splitkv.state.v1.TxnLock
+	(*TxnDecision)(nil),           // 12: splitkv.state.v1.TxnDecision
+	(*Control)(nil),               // 13: splitkv.state.v1.Control
+	(*SplitCommit)(nil),           // 14: splitkv.state.v1.SplitCommit
+	(*SplitAbort)(nil),            // 15: splitkv.state.v1.SplitAbort
+	(*Catalog)(nil),               // 16: splitkv.state.v1.Catalog
+	(*TombstonePage)(nil),         // 17: splitkv.state.v1.TombstonePage
+	(*Identity)(nil),              // 18: splitkv.state.v1.Identity
+	(*RecoveryFence)(nil),         // 19: splitkv.state.v1.RecoveryFence
+	(*PeerPosition)(nil),          // 20: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 21: splitkv.state.v1.PeerEpoch
+	(*PostponedWrite_Event)(nil),  // 22: splitkv.state.v1.PostponedWrite.Event
+	(*RecoveryFence_Shard)(nil),   // 23: splitkv.state.v1.RecoveryFence.Shard
+	(*v1.Shard)(nil),              // 24: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 25: splitkv.v1.Split
+	(*WatchLease)(nil),            // 26: splitkv.state.v1.WatchLease
+	(*v1.ArchivePosition)(nil),    // 27: splitkv.v1.ArchivePosition
+	(*v1.RestoreFence)(nil),       // 28: splitkv.v1.RestoreFence
+	(*v1.TxnLink)(nil),            // 29: splitkv.v1.TxnLink
+	(*v1.TxnAttempt)(nil),         // 30: splitkv.v1.TxnAttempt
+	(*v1.TxnParticipant)(nil),     // 31: splitkv.v1.TxnParticipant
+	(*v1.TxnCommitTime)(nil),      // 32: splitkv.v1.TxnCommitTime
+	(*v1.SetCopyRateRequest)(nil), // 33: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 34: splitkv.state.v1.RetainedLog
+	(*v1.Record)(nil),             // 35: splitkv.v1.Record
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	22, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	23, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	24, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	25, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
+	24, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	25, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	26, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	27, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
 	5,  // 4: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
-	9,  // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
-	8,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
-	11, // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
-	8,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	26, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
-	27, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
-	27, // 11: splitkv.state.v1.TxnChange.renewed_links:type_name -> splitkv.v1.TxnLink
-	6,  // 12: splitkv.state.v1.TxnChange.write_guard:type_name -> splitkv.state.v1.WriteGuard
-	7,  // 13: splitkv.state.v1.TxnChange.undone_writes:type_name -> splitkv.state.v1.UndoneWrites
-	27, // 14: splitkv.state.v1.UndoneWrites.home_versions:type_name -> splitkv.v1.TxnLink
-	28, // 15: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
-	10, // 16: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 17: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	28, // 18: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	29, // 19: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	30, // 20: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	23, // 21: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	13, // 22: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	14, // 23: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	22, // 24: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	31, // 25: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	24, // 26: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	25, // 27: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 28: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	22, // 29: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 30: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	32, // 31: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	20, // 32: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	19, // 33: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	18, // 34: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	21, // 35: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
+	9,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
+	12, // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
+	9,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
+	28, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
+	29, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
+	29, // 11: splitkv.state.v1.TxnChange.renewed_links:type_name -> splitkv.v1.TxnLink
+	7,  // 12: splitkv.state.v1.TxnChange.write_guard:type_name -> splitkv.state.v1.WriteGuard
+	8,  // 13: splitkv.state.v1.TxnChange.undone_writes:type_name -> splitkv.state.v1.UndoneWrites
+	6,  // 14: splitkv.state.v1.TxnChange.postponed_write:type_name -> splitkv.state.v1.PostponedWrite
+	22, // 15: splitkv.state.v1.PostponedWrite.events:type_name -> splitkv.state.v1.PostponedWrite.Event
+	29, // 16: splitkv.state.v1.UndoneWrites.home_versions:type_name -> splitkv.v1.TxnLink
+	30, // 17: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	11, // 18: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
+	0,  // 19: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	30, // 20: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	31, // 21: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	32, // 22: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	25, // 23: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	14, // 24: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	15, // 25: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	24, // 26: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	33, // 27: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	26, // 28: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	27, // 29: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 30: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	24, // 31: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 32: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	34, // 33: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	21, // 34: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	20, // 35: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	19, // 36: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	23, // 37: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	35, // 38: splitkv.state.v1.PostponedWrite.Event.record:type_name -> splitkv.v1.Record
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -2288,8 +2476,8 @@ func file_internal_protocol_statepb_state_proto_init() {
 		return
 	}
 	file_internal_protocol_statepb_watch_proto_init()
-	file_internal_protocol_statepb_state_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_protocol_statepb_state_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_protocol_statepb_state_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_protocol_statepb_state_proto_msgTypes[10].OneofWrappers = []any{
 		(*Control_SplitBegin)(nil),
 		(*Control_SplitCommit)(nil),
 		(*Control_SplitAbort)(nil),
@@ -2300,13 +2488,14 @@ func file_internal_protocol_statepb_state_proto_init() {
 		(*Control_ArchivePosition)(nil),
 		(*Control_KeepStart)(nil),
 	}
+	file_internal_protocol_statepb_state_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

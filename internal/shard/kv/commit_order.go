@@ -15,6 +15,7 @@ import (
 // So no change to a watched partition may pass an intent that can have committed before that change was sent.
 // Such a write fails as if it had met a lock. Its node asks the intents' homes, releases those
 // that have committed, and executes it again with a pb.CommitOrder that names the undecided ones.
+// If a home does not answer, the write passes once that intent has settled; see postponed_events.go.
 
 // GetLastVersion returns the highest version of the entries so far.
 func (e *Evaluator) GetLastVersion() ids.Version { return e.entry.LastVersion }
@@ -23,18 +24,35 @@ func (e *Evaluator) GetLastVersion() ids.Version { return e.entry.LastVersion }
 // An attempt cannot commit before its prepare has been answered, so later intents hold no write back.
 func (e *Evaluator) SetAnsweredVersion(version ids.Version) { e.answeredVersion = version }
 
-// checkOrder returns nil if no intent in partitions must precede write. Those after throughVersion need not.
+// checkOrder returns nil if no intent in partitions must precede write, or if it has begun to postpone the write's events.
+// Those after throughVersion need not precede it.
 func (e *Evaluator) checkOrder(write *Write, partitions keys.Range, throughVersion uint64) *pb.Failure {
+	isRelease, hasPostponed := write.request.GetResolution() != nil, e.txns.HasPostponedWrites(partitions)
+	// The intent of a release has taken its room, and a settled intent may have to follow it.
+	mayPass := hasPostponed && isRelease ||
+		(hasPostponed || write.order.GetPassesSettled() && e.clusterVersion.Allows(ids.FeaturePostponedEvents)) &&
+			(isRelease || len(write.conditions)+len(write.mutations) > 0) && e.hasRoomToPostpone(write, partitions)
+	if hasPostponed && !mayPass {
+		return e.txns.FindPostponingIntents(partitions, e.entry.LogTime).NewFailure()
+	}
+	isPostponing := hasPostponed
 	for intent := range e.txns.IteratePendingWrites(partitions) {
 		if intent.Version > throughVersion {
 			continue
 		}
-		if _, isUndecided := slices.BinarySearch(write.order.GetUndecidedIds(), intent.Attempt.IdLow); !isUndecided {
+		switch _, isUndecided := slices.BinarySearch(write.order.GetUndecidedIds(), intent.Attempt.IdLow); {
+		case isUndecided:
+		case mayPass && txntable.IsSettled(intent, e.entry.LogTime):
+			isPostponing = true
+		default:
 			return &pb.Failure{
 				LockHolders: []*pb.LockHolder{txntable.DescribeHolder(intent)},
 				Order:       &pb.CommitOrder{ThroughVersion: throughVersion, ShardEnd: e.keyRange.End},
 			}
 		}
+	}
+	if isPostponing {
+		e.beginPostponedWrite(throughVersion)
 	}
 	return nil
 }
@@ -42,7 +60,7 @@ func (e *Evaluator) checkOrder(write *Write, partitions keys.Range, throughVersi
 // checkArrivalOrder ignores the intents since the write's first failure, so that a busy partition cannot starve it.
 func (e *Evaluator) checkArrivalOrder(write *Write, partitions keys.Range) *pb.Failure {
 	// After a merge, a load or a range delete may also cover keys whose versions another shard has assigned.
-	if write.order != nil && bytes.Equal(write.order.ShardEnd, e.keyRange.End) {
+	if write.order.GetThroughVersion() != 0 && bytes.Equal(write.order.ShardEnd, e.keyRange.End) {
 		return e.checkOrder(write, partitions, write.order.ThroughVersion)
 	}
 	return e.checkOrder(write, partitions, uint64(e.answeredVersion))
@@ -52,10 +70,16 @@ func (e *Evaluator) checkArrivalOrder(write *Write, partitions keys.Range) *pb.F
 // intent whose home must be unavailable, because its own locks would stay as long. Under a mere overload that
 // must not happen, since a prepare that waits leaves its coordinator's window.
 func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
-	if len(write.watched) == 0 || !e.txns.HasLocks() {
+	if !e.txns.HasLocks() {
 		return nil
 	}
 	isLoad, isPrepare := write.request.GetLoad() != nil, write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE && write.changesRecords()
+	if isPrepare && e.hasPostponedWrites(write.getFirstKey()) { // Its release will not wait, but needs room.
+		if partition := keys.GetPartitionRange(write.getFirstKey()); !e.hasRoomToPostpone(write, partition) {
+			return e.txns.FindPostponingIntents(partition, e.entry.LogTime).NewFailure()
+		}
+		isPrepare = false
+	}
 	for index := range write.watched {
 		fetched := &write.watched[index]
 		if isLoad || e.records.get(fetched.hashedKey, &fetched.record).isExpired(e.entry.LogTime) ||

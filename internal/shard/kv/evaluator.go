@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
@@ -111,6 +112,10 @@ type Evaluator struct {
 	// deferred takes the records of the write that is being evaluated, if defersRecords is set.
 	deferred      []deferredRecord
 	defersRecords bool
+	// postponed takes the events of the write that is being evaluated, unless it is nil.
+	postponed *statepb.PostponedWrite
+	// reservedLocks has the reservations with which that write has incremented.
+	reservedLocks []*statepb.TxnLock
 }
 
 // NewEvaluator returns an Evaluator for the leader of term.
@@ -224,7 +229,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	} else if err := e.evaluateOperation(write, response); err != nil {
 		return err
 	}
-	if response.Failure != nil && isPostponed(response.Failure) {
+	if e.logPostponedWrite(); response.Failure != nil && isPostponed(response.Failure) {
 		setRefusalOutcome(id.isInDoubt, response)
 		return nil
 	}
@@ -448,6 +453,9 @@ func (e *Evaluator) putUnguardedRecord(userKey hashedKey, r record) {
 // logRecord is the part of putRecord that leaves out the overlay.
 func (e *Evaluator) logRecord(userKey []byte, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
+	if e.postponed != nil {
+		e.postponeEvent(userKey, r)
+	}
 	e.entry.addEffect(e.storeKey, r)
 	if r.expiry != 0 && e.onExpiringRecord != nil {
 		e.entry.ExpiryMark = min(e.entry.ExpiryMark, r.expiry)

@@ -153,6 +153,10 @@ func (e *Evaluator) logReplacedExpiries(write *Write) bool {
 
 func (e *Evaluator) logExpiry(key hashedKey, expired record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], key.key)
+	if e.postponed != nil {
+		e.postponeEvent(key.key, expired).IsExpiry = true
+		e.postponed.EarliestMicros = min(e.postponed.EarliestMicros, int64(expired.expiry))
+	}
 	e.entry.addExpiry(e.storeKey, expired)
 	e.records.put(e.index, key, record{})
 }
@@ -192,7 +196,7 @@ func (e *Evaluator) LogExpiries(due DueRecords) {
 		switch current := e.records.get(fetched.hashedKey, &fetched.record); {
 		case !current.isExpired(due.dueTime): // A later write has replaced the record.
 		case !current.isExpired(e.entry.LogTime) || e.isExpiryLocked(fetched.key) || e.entry.byteCount >= maxEntryBytes,
-			e.hasIntentBefore(fetched.key, current.expiry):
+			e.hasIntentBefore(fetched.key, current.expiry), e.hasPostponedWrites(fetched.key):
 			e.onExpiringRecord(fetched.key, current.expiry, due.dueTime+1)
 		default:
 			e.logExpiry(fetched.hashedKey, current)
@@ -234,7 +238,11 @@ func (e *Entry) VisitEvents(within keys.Range, visit func(*pb.WatchEvent)) error
 	compact, err := decompressEffects(&buffers.compact, e.effects)
 	d, coder := decoder{data: compact}, effectCoder{}
 	for err == nil && len(d.data) > 0 {
-		if r, flags := coder.readEffect(&d); flags != effectIsSpanDeletion {
+		r, flags := coder.readEffect(&d)
+		if coder.scope == scopeStore {
+			continue
+		}
+		if flags != effectIsSpanDeletion {
 			addEvent(coder.key, r, flags&effectIsExpiry != 0)
 		} else if deleted := (keys.Span{Start: coder.key, End: r.value}).UserRange().Intersect(within); !deleted.IsEmpty() {
 			visit(pb.NewDeleteRangeEvent(deleted))

@@ -14,8 +14,8 @@ import (
 // Reservations run side by side, but the value of one depends on undecided attempts, even on those that begin later.
 // So increments overlap only while their counter is contended, and the results then withhold their values.
 //
-// Otherwise a reservation is exact, and excludes the others. It does so only until its intent has settled: any
-// later increment then follows it in the serial order, if it has committed. So an unavailable home does not stop the counter.
+// Otherwise a reservation is exact, and excludes the others. If its home does not answer, it does so only until its intent
+// has settled: any later increment then follows it in the serial order, if it has committed. So an unavailable home does not stop the counter.
 
 const (
 	// A counter is contended for contentionPeriod after two attempts have met the same lock, or their reservations have overlapped.
@@ -32,29 +32,29 @@ type counterContention struct {
 	// waiter is the last attempt that met the lock of holder.
 	holder, waiter pb.TxnAttemptID
 	endTime        ids.Timestamp
+	// isPassed means that holder has an exact reservation which another has joined.
+	isPassed bool
 }
 
 // observeContention reports whether the increment of key in phase should run beside others, if it can.
-func (e *Evaluator) observeContention(key hashedKey, phase *pb.TxnPhase) bool {
-	contention, now := e.contentions[key.hash], e.entry.LogTime
+func (e *Evaluator) observeContention(key hashedKey, write *Write) bool {
+	contention, now, phase := e.contentions[key.hash], e.entry.LogTime, write.phase
 	held, isLocked := e.txns.FindLock(key.key)
 	if !isLocked { // A commit takes no lock.
 		return phase.Kind == pb.TxnPhase_KIND_PREPARE && now < contention.endTime
 	}
-	holder, waiter, isShared := held.Intent.Attempt.ID(), phase.Attempt.ID(), admitsIncrements(held, now)
+	holder, waiter := held.Intent.Attempt.ID(), phase.Attempt.ID()
+	isHomeSilent := write.order.GetPassesSettled() || contention.isPassed && contention.holder == holder
+	isPassed := held.IsExact && isHomeSilent && txntable.IsSettled(held.Intent, now)
+	isShared := held.Mode == statepb.TxnLock_MODE_RESERVED && (!held.IsExact || isPassed)
 	if isShared || contention.holder == holder && contention.waiter != waiter {
 		contention.endTime = now.Add(contentionPeriod)
 	}
 	if e.contentions == nil || len(e.contentions) >= maxContentionCount {
 		e.contentions = contentionTable{}
 	}
-	e.contentions[key.hash] = counterContention{holder, waiter, contention.endTime}
+	e.contentions[key.hash] = counterContention{holder, waiter, contention.endTime, isPassed}
 	return isShared
-}
-
-// admitsIncrements reports whether other reservations may join held.
-func admitsIncrements(held txntable.HeldLock, logTime ids.Timestamp) bool {
-	return held.Mode == statepb.TxnLock_MODE_RESERVED && (!held.IsExact || txntable.IsSettled(held.Intent, logTime))
 }
 
 // findReservations returns a lock for each increment that may share its key with those of other attempts.
@@ -72,7 +72,7 @@ func (e *Evaluator) findReservations(write *Write) (reservations map[int]*statep
 		if !m.hasMin && !m.hasMax || m.ttlMs != 0 || index < int(write.phase.ExactMutationCount) || write.countOperations(m.hashedKey) > 1 {
 			continue
 		}
-		isExact := !e.observeContention(m.hashedKey, write.phase)
+		isExact := !e.observeContention(m.hashedKey, write)
 		if isExact && (write.phase.Kind != pb.TxnPhase_KIND_PREPARE || e.isLocked(m.key) || !e.clusterVersion.Allows(ids.FeatureWithheldCounters)) {
 			continue
 		}

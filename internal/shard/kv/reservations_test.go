@@ -14,12 +14,13 @@ import (
 // The first attempt's home is unavailable, so its lock stays until the later ones have been released.
 func TestExactIncrementExcludesOthersOnlyUntilItsDeadline(t *testing.T) {
 	for _, isCommitted := range []bool{false, true} {
-		s := newTestShard(t)
+		s, isHomeSilent := newTestShard(t), true
 		prepareIncrement := func(delta int64) (*pb.TxnAttempt, *pb.Response) {
 			txn := newIncrement("stock", delta)
 			txn.Mutations[0].Max = new(int64(10))
-			response := s.prepareTxn(txn)
-			return txn.Phase.Attempt, response
+			attempt := &pb.TxnAttempt{IdLow: uint64(len(s.log)), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))}
+			txn.Phase = &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, Attempt: attempt}
+			return attempt, s.executeRequest(&pb.Request{Txn: txn, Order: &pb.CommitOrder{PassesSettled: isHomeSilent}})
 		}
 		commitAttempt := func(attempt *pb.TxnAttempt, prepared *pb.Response, version uint64) {
 			require.Nil(t, s.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, pb.TxnCommit{Version: version})}).Failure)
@@ -31,7 +32,11 @@ func TestExactIncrementExcludesOthersOnlyUntilItsDeadline(t *testing.T) {
 		_, early := prepareIncrement(4)
 		require.True(t, early.Failure.IsLocked(), "the first attempt may still commit")
 
-		s.now = s.now.Add(time.Second)
+		s.now, isHomeSilent = s.now.Add(time.Second), false
+		_, unasked := prepareIncrement(4)
+		require.True(t, unasked.Failure.IsLocked(), "the home can end the first attempt, so no value need be withheld")
+
+		isHomeSilent = true
 		secondAttempt, second := prepareIncrement(4)
 		require.Nil(t, second.Failure)
 		require.Len(t, second.Participant.CounterKeys, 1)

@@ -52,7 +52,10 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 	}
 	if deadline := ids.Timestamp(phase.CommitDeadlineMicros); deadline != 0 && deadline < e.latestTime {
 		// Unlike log time, latestTime can fall. So the abort is logged, or a duplicate of the commit could still apply.
-		e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: phase.Attempt}})
+		// It is needed only until log time has passed this deadline, even if a fast clock has set the attempt's.
+		aborted := phase.Attempt.CloneVT()
+		aborted.DeadlineMicros = min(aborted.DeadlineMicros, phase.CommitDeadlineMicros)
+		e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: aborted}})
 		setRejection(attemptAborted, response)
 		response.TxnState, response.CommitDeadlineMicros = pb.TxnState_TXN_STATE_ABORTED, phase.CommitDeadlineMicros
 		return
@@ -148,7 +151,8 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	for index, key := range write.listOperandKeys() {
 		addLock(key.key, statepb.TxnLock_MODE_SHARED, nil, e.getRecord(key, &write.operands[index]).expiry)
 	}
-	if write.phase.AcceptsCommitDeadline && slices.ContainsFunc(intent.Locks, (*statepb.TxnLock).GetIsExact) {
+	isWatched := len(write.watched) > 0 && write.changesRecords()
+	if write.phase.AcceptsCommitDeadline && (isWatched || slices.ContainsFunc(intent.Locks, (*statepb.TxnLock).GetIsExact)) {
 		intent.CommitDeadlineMicros = int64(e.entry.LogTime.Add(txntable.CommitTimeout))
 	}
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
@@ -177,6 +181,7 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 				staged.version = version
 			}
 			e.putRecord(m.hashedKey, staged)
+			e.notePostponedLock(reservations[index])
 		}
 	}
 	// Shared locks need no decision: a commit releases them as an abort does.

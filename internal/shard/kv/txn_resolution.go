@@ -55,6 +55,7 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 			setRejection(failure, response)
 			return
 		}
+		e.notePostponedRelease(intent)
 		operands := write.operands
 		for _, lock := range intent.Locks {
 			var current record
@@ -64,6 +65,7 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 			}
 			if lock.Mode != statepb.TxnLock_MODE_SHARED {
 				e.putRecord(key, commitLock(lock, current, release.GetCommit(), &e.entry.LastVersion))
+				e.notePostponedLock(lock)
 				hasWritten = true
 			}
 		}
@@ -73,6 +75,8 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 		change.LinkVersion = uint64(e.assignVersion())
 	}
 	e.logTxnChange(change)
+	e.logPostponedWrite()
+	e.reportPostponedWrites(release.Participant.Key)
 }
 
 // isCommitted is false for the intent of a prepare that was repeated after its release, which has raised the shard's last version.

@@ -84,6 +84,8 @@ func (w *watchQueries) readStart(q *watchQuery) {
 	reply.CompleteBeforeMicros = int64(changefeed.GetCompleteBefore(&a.Applied, w.replica.shared.Host.GetClusterVersion()))
 	if reply.LogTimeMicros, reply.IsCurrent = int64(a.LogTime), true; !isLeased || a.IsFrozen() {
 		q.done(&peerpb.WatchReply{})
+	} else if blockers := a.Txns.FindPostponingIntents(keys.Range{Start: reply.Start, End: reply.End}, a.LogTime); len(blockers) > 0 {
+		q.refuseLocked(blockers) // Later entries would report writes that precede the start.
 	} else if q.Kind == peerpb.WatchQuery_KIND_START {
 		q.done(reply)
 	} else if kv.CheckRestored(a.Txns, keys.Range{Start: reply.Start, End: reply.End}) != nil {

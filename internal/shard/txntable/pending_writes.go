@@ -27,11 +27,15 @@ func (t *Table) HasTTL() (hasTTL bool) {
 }
 
 // GetResolvedTime takes the log time of the table's entry. The log up to there has
-// every write to keyRange that committed before the result, since a commit follows its prepares.
+// the events of every write to keyRange that committed before the result, since a commit follows its prepares.
 func (t *Table) GetResolvedTime(keyRange keys.Range, logTime ids.Timestamp) ids.Timestamp {
 	for intent := range t.IteratePendingWrites(keyRange) {
 		logTime = min(logTime, ids.Timestamp(intent.LogTimeMicros))
 	}
+	t.visitPostponed(keyRange, func(list *postponedList) bool {
+		logTime = min(logTime, list.earliestTime)
+		return true
+	})
 	return logTime
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	// CommitTimeout is the time from a prepare to the commit deadline that it may set.
 	CommitTimeout = time.Second
-	// The home's reads wait for a commit with a deadline from MaxCommitReadDelay after its evaluation on.
+	// MaxCommitReadDelay after the evaluation of a commit with a deadline, its home's reads wait for it.
 	MaxCommitReadDelay = 300 * time.Millisecond
 	// clockMargin covers the offset between two correct clocks.
 	clockMargin = 200 * time.Millisecond

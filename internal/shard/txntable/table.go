@@ -6,7 +6,7 @@
 // their compactions, and every request would need a second lookup. So they are replicated
 // state in memory, which each flush stores whole. Unlike the retry table, a split divides it by key.
 //
-// The table also holds what restores need: fences, the links of past transactions, write guards and undone writes.
+// The table also holds the writes whose events wait for an intent, and what restores need: fences, the links of past transactions, write guards and undone writes.
 package txntable
 
 import (
@@ -55,9 +55,10 @@ type Stats struct{ LockCount, DecisionCount, ByteCount int }
 // Table is empty if it is zero or nil; a nil one cannot be changed. The messages in it are
 // immutable. Any number of tasks may read a Table that none changes or clones.
 type Table struct {
-	// Both are nil before the first change.
+	// Each tree may be nil while it is empty.
 	locks     *btree.BTreeG[lockItem]
 	decisions *btree.BTreeG[decisionItem]
+	postponed *btree.BTreeG[*postponedList]
 	stats     Stats
 	// These are immutable, ascending and disjoint, and do not count in stats.
 	fences []*pb.RestoreFence
@@ -94,6 +95,12 @@ func (t *Table) listChanges(keyRange keys.Range) (changes []*statepb.TxnChange) 
 			changes = append(changes, &statepb.TxnChange{Decision: decision})
 		}
 	}
+	t.visitPostponed(keyRange, func(list *postponedList) bool {
+		for _, write := range list.listWrites() {
+			changes = append(changes, &statepb.TxnChange{PostponedWrite: write})
+		}
+		return true
+	})
 	for _, fence := range clipElements(t.fences, keyRange) {
 		changes = append(changes, &statepb.TxnChange{Fence: fence})
 	}
@@ -121,6 +128,9 @@ func (t *Table) Clone() *Table {
 	clone := &Table{stats: t.stats, fences: t.fences, links: t.links, guards: t.guards, undone: t.undone, pendingLinks: slices.Clip(t.pendingLinks)}
 	if t.stats.ByteCount > 0 {
 		clone.locks, clone.decisions = t.locks.Clone(), t.decisions.Clone()
+	}
+	if t.postponed != nil && t.postponed.Len() > 0 {
+		clone.postponed = t.postponed.Clone()
 	}
 	return clone
 }
@@ -167,6 +177,9 @@ func (t *Table) canApply(change *statepb.TxnChange) bool {
 		return change.Intent.Attempt != nil && len(change.Intent.Locks) > 0
 	case change.Decision != nil:
 		return change.Decision.Attempt != nil
+	case change.PostponedWrite != nil:
+		events := change.PostponedWrite.Events
+		return len(events) > 0 && !slices.ContainsFunc(events, func(event *statepb.PostponedWrite_Event) bool { return event.Record == nil })
 	case change.Fence != nil:
 		return !change.Fence.Range().IsEmpty()
 	case change.WriteGuard != nil:
@@ -181,7 +194,7 @@ func (t *Table) canApply(change *statepb.TxnChange) bool {
 	case change.PendingLinks != nil:
 		return visitPendingLinks(change.PendingLinks, func(_, _ link) {})
 	}
-	return change.Release != nil || change.Forget != nil
+	return change.Release != nil || change.Forget != nil || change.ReportedPartition != nil
 }
 
 // ApplyChange retains change, which must not add what the table has. It returns the intent that it removed, if any.
@@ -207,6 +220,10 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 				t.addLink(change.Decision.Attempt.Home, participant.Key, change.LinkVersion)
 			}
 		}
+	case change.PostponedWrite != nil:
+		t.addPostponedWrite(change.PostponedWrite)
+	case change.ReportedPartition != nil:
+		t.removePostponedWrites(change.ReportedPartition)
 	case change.Fence != nil:
 		t.fences = replaceRange(t.fences, change.Fence, change.Fence.RunId != 0)
 	case change.WriteGuard != nil:

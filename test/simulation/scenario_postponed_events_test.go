@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// stallCheckout leaves a checkout of leftSeat and of one ticket unreleased, with a dead coordinator and an unavailable home.
+func (s txnScenario) stallCheckout(isCommitted bool) *Filter {
+	ticket := newBoundedIncrement(leftPartition, 100)
+	if isCommitted {
+		s.holdRelease(ticket)
+	} else {
+		s.prepareTxn(addOperations(newCheckout("first", homeSeat, leftSeat), ticket))
+	}
+	s.follower.Kill()
+	s.follower.Start()
+	return s.isolateHome()
+}
+
+func (s txnScenario) watchLeftPartition() *Watcher {
+	return s.establishWatch(s.other, &pb.WatchRequest{Start: []byte(formatPartition(4))})
+}
+
+func TestWatchedPartitionServesWhileHomeIsUnavailable(t *testing.T) {
+	type variant struct {
+		isCommitted bool
+		change      func(txnScenario)
+	}
+	runTxnScenarios(t, map[string]variant{
+		"aborted":   {},
+		"committed": {isCommitted: true},
+		"split": {true, func(s txnScenario) {
+			s.waitForChildren(s.Split(formatPartition(leftPartition), pb.Cut_CUT_LINK), s.Machines...)
+		}},
+		"new leader": {true, func(s txnScenario) { s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other) }},
+	}, func(s txnScenario, v variant) {
+		watcher, hold, counter := s.watchLeftPartition(), FormatTxnKey(leftPartition, "hold"), FormatTxnKey(leftPartition, "counter")
+		s.executeTxn(newPutIfAbsent(hold, "held", 500*time.Millisecond))
+		isolated, tickets := s.stallCheckout(v.isCommitted), newBoundedIncrement(leftPartition, 100)
+		first := s.sendTxn(s.other, newCheckout("second", neighborSeat))
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first)
+		s.Less(first.getLatency(), maxLockDelay)
+		if v.change != nil {
+			v.change(s)
+		}
+		tickets.Txn.Mutations[0].Delta = 5
+		for _, request := range []*pb.Request{addOperations(newCheckout("third", rightSeat, hold), tickets), NewGet(hold)} {
+			later := s.sendTxn(s.other, request)
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, later)
+			s.Less(later.getLatency(), 600*time.Millisecond, "only the first increment waits for the home")
+		}
+
+		isolated.Release()
+		expected := []string{"KIND_PUT hold=held", "KIND_PUT b=second", "KIND_EXPIRE hold=held", "KIND_PUT counter=5", "KIND_PUT hold=third"}
+		if v.isCommitted {
+			expected = []string{expected[0], "KIND_PUT counter=1", "KIND_PUT a=first", expected[1], expected[2], "KIND_PUT counter=6", expected[4]}
+		}
+		s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, counter)
+		var reported []string
+		var lastCounter *pb.Record
+		for _, event := range watcher.Events {
+			if name, isInside := strings.CutPrefix(string(event.Record.Key), FormatTxnKey(leftPartition, "")); isInside && !strings.Contains(name, markerInfix) {
+				reported = append(reported, fmt.Sprintf("%v %s=%s", event.Kind, name, event.Record.Value))
+			}
+			if string(event.Record.Key) == counter {
+				lastCounter = event.Record
+			}
+		}
+		s.Equal(expected, reported)
+		s.True(lastCounter.EqualVT(s.executeTxn(NewGet(counter)).Records[0]))
+		checkWatchers(s.Cluster, watcher)
+	})
+}
+
+// The watch has no locked key, but its first events would repeat a write from before its start.
+func TestWatchStartWaitsForPostponedEvents(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		s.watchLeftPartition()
+		isolated, seat := s.stallCheckout(true), FormatTxnKey(leftPartition, "z")
+		s.executeTxn(newCheckout("second", seat))
+		s.After(time.Second, isolated.Release)
+		watcher := s.establishWatch(s.other, &pb.WatchRequest{Start: []byte(seat), End: []byte(seat + "z"), IncludeExisting: true})
+		s.requireOwner(leftSeat, "first")
+		s.RunFor(100 * time.Millisecond)
+		s.Len(watcher.Events, 1)
+	})
+}
+
+// injectShardOutages takes the majority of one shard after another, while a node dies with its attempts.
+func injectShardOutages(c *Cluster) {
+	for range 3 {
+		c.RunFor(time.Second)
+		shardID, m := c.FindRoute(FormatTxnKey(c.Rand().IntN(16), "a")).GetShard().GetId(), c.waitForRunningMachine()
+		isolated := c.Network.Drop(func(p *Packet) bool { return p.Message.Replica.GetShardId() == shardID })
+		if c.Rand().IntN(2) == 0 {
+			m.Kill()
+			m.Start()
+		}
+		c.RunFor(c.DrawDuration(2*time.Second, 6*time.Second))
+		isolated.Release()
+	}
+}
+
+func TestWatchOrdersTransactionsThroughOutagesOfHomes(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, seed uint64) {
+		options := drawOptions(seed)
+		options.InitialVersion, options.SplitKeys = ids.MaxClusterVersion, [][]byte{[]byte(formatPartition(4)), []byte(formatPartition(10))}
+		c := newWatchedCluster(t, options)
+		watcher := c.NewWatcher(&pb.WatchRequest{})
+		watcher.MayMeetLocks = true
+		watcher.Connect()
+		c.StartTxnWorkload()
+		checkWatchersUnderFaults(t, c, []*Watcher{watcher}, injectShardOutages, func() { healAndCheckTransactions(t, c) })
+	})
+}
