@@ -101,10 +101,12 @@ func (s *sender) continueStream() {
 // runStreamSteps calls step on the node's stepQueue until it is done, and then finish on the transfer's queue.
 func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish func()) {
 	s.runStep(func(done func(error)) {
-		s.manager.steps.submit(job{s.startTime, s.isUrgent(), func() (hasMore bool) {
+		steps := &s.manager.steps
+		steps.submit(job{priority: s.getPriority(), startTime: s.startTime, runStep: func() (hasMore bool) {
 			isDone, err := step()
 			if hasMore = !isDone && err == nil; !hasMore {
 				done(err)
+				s.queue.Post(steps.resume)
 			}
 			return hasMore
 		}})
@@ -113,6 +115,17 @@ func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish fun
 		s.continueStream()
 		return nil
 	})
+}
+
+func (s *sender) getPriority() priority {
+	switch {
+	case s.isUrgent():
+		return urgentPriority
+	case s.isDeferrable():
+		return deferrablePriority
+	default:
+		return pacedPriority
+	}
 }
 
 func (s *sender) prepareRound() {

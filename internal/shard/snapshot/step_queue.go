@@ -1,63 +1,92 @@
 package snapshot
 
 import (
+	"cmp"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/env"
 )
 
-// turnDuration is just below the scheduler's time slice. On a saturated core, the requests' turn lasts
-// 10 to 100 ms, and a stream has hundreds of short steps. See journal/busy-cluster-relief.md.
-const turnDuration = 8 * time.Millisecond
+const (
+	// turnDuration is just below the scheduler's time slice. On a saturated core, the requests' turn lasts
+	// 10 to 100 ms, and a stream has hundreds of short steps. See journal/busy-cluster-relief.md.
+	turnDuration = 8 * time.Millisecond
+	// A job that has waited for maxJobWait goes first, because a leader gives up a move without progress.
+	maxJobWait = 2 * time.Second
+)
+
+// priority orders the streams, the lowest value first.
+type priority int
+
+const (
+	// urgentPriority also skips the requests' turn. Each step still waits behind the tasks that are ready.
+	urgentPriority priority = iota
+	pacedPriority
+	deferrablePriority
+)
 
 // stepQueue runs the steps of all of a node's streams one at a time, so that
 // sending snapshots never takes more than one core from requests. On saturated cores,
-// it takes turns with them. The oldest stream goes first: each finished move
-// relieves the node, and streams with equal shares would all end late.
+// it takes turns with them. Of equal priorities, the oldest stream goes first: each finished
+// move relieves the node, and streams with equal shares would all end late.
 type stepQueue struct {
 	runtime env.Runtime
 	yielder *env.Yielder
 
 	mu        sync.Mutex
-	jobs      []job // ascending by startTime
+	jobs      []*job
 	isRunning bool
 }
 
 // job prepares or reads a part of the stream that was offered at startTime.
 type job struct {
-	startTime time.Duration
-	// isUrgent skips the requests' turn. Each step still waits behind the tasks that are ready.
-	isUrgent bool
-	runStep  func() (hasMore bool)
+	priority              priority
+	startTime, submitTime time.Duration
+	// After the last step, the queue waits for a call of resume. The stream can so submit its
+	// next job first, where it would otherwise alternate with a younger one.
+	runStep func() (hasMore bool)
 }
 
 func (q *stepQueue) submit(next job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.jobs = slices.Insert(q.jobs, sort.Search(len(q.jobs), func(index int) bool { return q.jobs[index].startTime > next.startTime }), next)
-	if !q.isRunning {
+	next.submitTime = q.runtime.Elapsed()
+	if q.jobs = append(q.jobs, &next); !q.isRunning {
 		q.isRunning = true
 		q.runtime.Go(q.runNextStep)
 	}
 }
 
-func (q *stepQueue) runNextStep() {
-	q.mu.Lock()
-	next := q.jobs[0]
-	q.jobs = slices.Delete(q.jobs, 0, 1)
-	q.mu.Unlock()
-	if !next.isUrgent {
-		q.yielder.YieldAfter(turnDuration)
-	}
-	if next.runStep() {
-		q.submit(next)
-	}
+func (q *stepQueue) resume() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.isRunning = len(q.jobs) > 0; q.isRunning {
 		q.runtime.Go(q.runNextStep)
+	}
+}
+
+func (q *stepQueue) takeJob() *job {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	next := slices.MinFunc(q.jobs, func(a, b *job) int { return cmp.Compare(a.submitTime, b.submitTime) })
+	if q.runtime.Elapsed()-next.submitTime < maxJobWait {
+		next = slices.MinFunc(q.jobs, func(a, b *job) int { return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.startTime, b.startTime)) })
+	}
+	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == next })
+	return next
+}
+
+func (q *stepQueue) runNextStep() {
+	next := q.takeJob()
+	if next.priority != urgentPriority {
+		q.yielder.YieldAfter(turnDuration)
+	}
+	if next.runStep() {
+		q.mu.Lock()
+		q.jobs = append(q.jobs, next) // It keeps its submitTime, and so a turn that maxJobWait has given it.
+		q.mu.Unlock()
+		q.resume()
 	}
 }
