@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,6 +52,17 @@ func (s *Socket) EnableBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isBacklogEnabled = true
+}
+
+// HoldPartialSegments sets TCP_CORK, so that consecutive writes share packets. It does nothing once a loop has adopted the socket.
+func (s *Socket) HoldPartialSegments(shouldHold bool) {
+	var value int32
+	if shouldHold {
+		value = 1
+	}
+	_ = s.raw.Control(func(descriptor uintptr) { // After an error, the writes only take more packets, or fail too.
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_CORK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	})
 }
 
 // writeBacklog releases mutex while it blocks. Its calls must not overlap.

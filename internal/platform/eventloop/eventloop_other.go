@@ -30,6 +30,7 @@ func (*Socket) Wake()                                {}
 func (*Socket) SetUnpaced(bool)                      {}
 func (*Socket) Yield()                               {}
 func (*Socket) EnableBacklog()                       {}
+func (*Socket) HoldPartialSegments(bool)             {}
 func (*Socket) TryTurn()                             {}
 func (*Socket) HasBacklog() bool                     { return false }
 func (*Socket) HasUnreadBytes() bool                 { return false }

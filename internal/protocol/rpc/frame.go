@@ -22,6 +22,9 @@ import (
 // little-endian. TCP's own checksum is too weak for bytes that become durable.
 const frameHeaderBytes = 8
 
+// tlsRecordBytes is the most that one TLS record holds.
+const tlsRecordBytes = 16 << 10
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // writeBuffers is shared, so that an idle connection holds no write buffer.
@@ -83,6 +86,11 @@ func (c *Conn) Send(message Message) error {
 	if queue := frameQueue.Load(); queue != nil {
 		*queue <- queuedFrame{c.Conn, bytes.Clone(frame)}
 		return nil
+	}
+	// TLS writes each record by itself, and each write would become a packet and wake the peer.
+	if _, isSecured := c.Conn.(*tls.Conn); isSecured && c.Socket != nil && len(frame) > 2*tlsRecordBytes {
+		c.Socket.HoldPartialSegments(true)
+		defer c.Socket.HoldPartialSegments(false)
 	}
 	_, err := c.Write(frame)
 	return err

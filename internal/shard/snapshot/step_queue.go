@@ -72,7 +72,9 @@ func (q *stepQueue) takeJob() *job {
 	defer q.mu.Unlock()
 	next := slices.MinFunc(q.jobs, func(a, b *job) int { return cmp.Compare(a.submitTime, b.submitTime) })
 	if q.runtime.Elapsed()-next.submitTime < maxJobWait {
-		next = slices.MinFunc(q.jobs, func(a, b *job) int { return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.startTime, b.startTime)) })
+		next = slices.MinFunc(q.jobs, func(a, b *job) int {
+			return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.startTime, b.startTime))
+		})
 	}
 	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == next })
 	return next
