@@ -111,6 +111,7 @@ func (c *call) restartConflictedWrite(result *pb.Response) bool {
 		return false
 	}
 	c.window.FinishWrite(c.writeID.Sequence)
+	c.forgetAttempts() // A late rejection of one must not end the doubt about the new sequence.
 	c.window, c.retry = nil, retry.State{IsWrite: true, IsBulk: c.retry.IsBulk}
 	return true
 }

@@ -13,7 +13,8 @@ type abandonedAttempt struct {
 // rememberAttempt lets the current attempt finish a transaction or a read even after it has been abandoned.
 // Each attempt of a read runs within its call, so any of their results is linearizable.
 func (c *call) rememberAttempt() {
-	if c.Request.Kind().IsBulk || c.isInternal() {
+	// A query for the time cannot apply, so it has raised no doubt that its rejection could end.
+	if c.Request.Kind().IsBulk || c.isInternal() || c.Request.IsWrite() && !c.retry.IsWrite {
 		return
 	}
 	if c.connection.abandonedCalls == nil {
@@ -30,9 +31,14 @@ func (c *call) forgetAttempts() {
 	c.abandonedAttempts = nil
 }
 
-// handleLateResponse ignores every outcome but OUTCOME_APPLIED, which no other attempt can change.
+// handleLateResponse ends the call only for OUTCOME_APPLIED, which no other attempt can change.
 func (d *dispatcher) handleLateResponse(connection *connection, response *pb.Response) {
-	if call := connection.abandonedCalls[response.Id]; call != nil && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
+	switch call := connection.abandonedCalls[response.Id]; {
+	case call == nil:
+	case response.Outcome == pb.Outcome_OUTCOME_APPLIED:
 		d.finishCall(call, response)
+	case response.Outcome == pb.Outcome_OUTCOME_REJECTED:
+		delete(connection.abandonedCalls, response.Id)
+		call.retry.RecordLateRejection()
 	}
 }

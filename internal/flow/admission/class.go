@@ -13,6 +13,8 @@ const (
 	// InDoubtWrites are small, and may have applied. A refusal would end them as unknown, so in a
 	// sender they wait behind no backlog of new writes. A leader serves them as SmallWrites.
 	InDoubtWrites
+	// InDoubtLargeWrites are to LargeWrites what InDoubtWrites are to SmallWrites.
+	InDoubtLargeWrites
 	CheapReads
 	CostlyReads
 	// UrgentRequests finish work that has been admitted. They need no credit, and no queue refuses them.
@@ -27,12 +29,20 @@ const (
 )
 
 // IsWrite reports whether c is a class of writes that need admission.
-func (c Class) IsWrite() bool { return c <= InDoubtWrites }
+func (c Class) IsWrite() bool { return c <= InDoubtLargeWrites }
+
+// IsCostly reports whether c is a class of large writes or costly reads.
+func (c Class) IsCostly() bool {
+	return c == LargeWrites || c == InDoubtLargeWrites || c == CostlyReads
+}
 
 // ForAttempt returns the class in a sender of an attempt of class c.
 func (c Class) ForAttempt(isInDoubt bool) Class {
-	if c == SmallWrites && isInDoubt {
+	switch {
+	case isInDoubt && c == SmallWrites:
 		return InDoubtWrites
+	case isInDoubt && c == LargeWrites:
+		return InDoubtLargeWrites
 	}
 	return c
 }

@@ -189,7 +189,7 @@ func (c *call) Reroute() {
 // RerouteAsLarge moves the call to this node's flow of large writes, so that it holds no credit of small ones.
 func (c *call) RerouteAsLarge() {
 	c.size, c.isReclassified = max(c.size, admission.MinLargeWriteBytes), true
-	c.class, c.cost = admission.GetClass(c.Request(), c.size), int32(c.computeCost())
+	c.class, c.cost = admission.GetClass(c.Request(), c.size).ForAttempt(c.class == admission.InDoubtWrites), int32(c.computeCost())
 	if collector, isForwarded := c.responder.(*replyCollector); isForwarded {
 		collector.ReportWait(c.ID)
 	}

@@ -84,7 +84,7 @@ func (t *flowTable) getFlow(key flowKey) *flow {
 			t.initialPools[key.node] = &credit.InitialPool{}
 		}
 		initialCost := credit.InitialCost
-		if key.node == t.self && key.class != admission.LargeWrites && key.class != admission.CostlyReads {
+		if key.node == t.self && !key.class.IsCostly() {
 			initialCost = credit.LocalInitialCost
 		}
 		f = &flow{flowKey: key, window: t.initialPools[key.node].NewWindow(initialCost)}

@@ -239,3 +239,21 @@ func TestWriteInDoubtWaitsBehindNoBacklog(t *testing.T) {
 	require.Positive(t, forward.InFlightCost, "it still takes credit")
 	require.Empty(t, f.sent)
 }
+
+func TestLargeWriteInDoubtWaitsBehindNoBacklog(t *testing.T) {
+	f, _ := newFixtureWithoutCredit(t)
+	newLargePut := func(id uint64, isInDoubt bool) *pb.Request {
+		request := newPut(id, "b")
+		request.Txn.Mutations[0].Value = make([]byte, admission.MinLargeWriteBytes)
+		request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: id, Watermark: 1, DeadlineMicros: 1, InDoubt: isInDoubt}
+		return request
+	}
+	f.submit(newLargePut(2, false))
+	f.grantPuts(f.takeMessage(1), 1)
+	f.submit(newLargePut(3, false))
+	f.takeMessage(1)
+	f.submit(newLargePut(4, false), newLargePut(5, true))
+	requests := listRequests(f.takeMessage(1).Forward)
+	require.Len(t, requests, 1)
+	require.True(t, requests[0].WriteID().InDoubt)
+}

@@ -23,6 +23,9 @@ const (
 	// Refusals return faster than answers, so one short stall could close the limit.
 	// It falls by at most a quarter in each reductionInterval.
 	reductionInterval = admission.RetryDelayMs * time.Millisecond
+	// A node must receive a large write to refuse it, and one such attempt in flight from each of many clients is still too much.
+	// So its refusal pauses a flow whose limit is small: for the advised delay, then twice as long each time, up to maxPause.
+	maxPause = 2 * time.Second
 )
 
 // Flow is the requests that a shard admits or refuses together.
@@ -57,11 +60,14 @@ type InFlightLimit struct {
 	// acceptedBytes is the limit until overloadEnd. It stays above floorBytes until floorEnd.
 	acceptedBytes, floorBytes int
 	overloadEnd, floorEnd     time.Duration
+	// pause is the last one of this overload, or zero. It lasts until pauseEnd. After a pause, acceptedBytes
+	// outlasts overloadEnd and doubles in each round trip, because the flow's whole backlog would be refused again.
+	pause, pauseEnd time.Duration
 }
 
 // HasRoom reports whether another attempt may be sent.
 func (l *InFlightLimit) HasRoom(now time.Duration) bool {
-	if now < l.overloadEnd && l.inFlightBytes > l.acceptedBytes {
+	if now < l.pauseEnd || l.isLimited(now) && l.inFlightBytes > l.acceptedBytes {
 		return false
 	}
 	if l.inFlightBytes < minInFlightBytes {
@@ -70,6 +76,8 @@ func (l *InFlightLimit) HasRoom(now time.Duration) bool {
 	l.decay(now)
 	return float64(l.inFlightBytes-minInFlightBytes) < l.answeredBytes
 }
+
+func (l *InFlightLimit) isLimited(now time.Duration) bool { return now < l.overloadEnd || l.pause > 0 }
 
 // CountRequest records a new request of byteCount bytes, whether or not it finds room.
 func (l *InFlightLimit) CountRequest(byteCount int, now time.Duration) {
@@ -97,20 +105,36 @@ func (l *InFlightLimit) EndAttempt(byteCount int, response *pb.Response, now tim
 	case response.Failure == nil:
 		l.decay(now)
 		l.answeredBytes += float64(byteCount)
-		l.acceptedBytes += byteCount / servedPerRefusal
+		l.raiseLimit(byteCount, now)
 	case response.Failure.IsShardOverload():
-		l.recordRefusal(byteCount, now)
+		l.recordRefusal(byteCount, response.Failure.RetryDelay(), now)
 	}
 }
 
-func (l *InFlightLimit) recordRefusal(byteCount int, now time.Duration) {
+func (l *InFlightLimit) raiseLimit(servedBytes int, now time.Duration) {
+	if now < l.overloadEnd {
+		l.acceptedBytes += servedBytes / servedPerRefusal
+	} else if l.acceptedBytes += servedBytes; float64(l.acceptedBytes-minInFlightBytes) >= l.answeredBytes || now >= l.overloadEnd+maxPause {
+		l.pause = 0
+	}
+}
+
+func (l *InFlightLimit) recordRefusal(byteCount int, advisedDelay, now time.Duration) {
 	if now >= l.overloadEnd {
 		l.acceptedBytes = l.inFlightBytes + byteCount
+	}
+	if now >= l.overloadEnd+maxPause {
+		l.pause = 0
 	}
 	if now >= l.floorEnd {
 		l.floorBytes, l.floorEnd = l.acceptedBytes/4*3, now+reductionInterval
 	}
-	l.acceptedBytes, l.overloadEnd = max(l.acceptedBytes-byteCount, l.floorBytes), now+inFlightWindow
+	l.acceptedBytes = max(l.acceptedBytes-byteCount, l.floorBytes)
+	if byteCount >= admission.MinLargeWriteBytes && l.acceptedBytes < max(byteCount, minInFlightBytes) && now >= l.pauseEnd {
+		l.pause = min(max(2*l.pause, advisedDelay), maxPause)
+		l.pauseEnd = now + l.pause
+	}
+	l.overloadEnd = max(now, l.pauseEnd) + inFlightWindow
 }
 
 func (l *InFlightLimit) decay(now time.Duration) {
@@ -135,7 +159,9 @@ func (s *InFlightLimits) Get(flow Flow, now time.Duration) *InFlightLimit {
 	if s.limits == nil {
 		s.limits = map[Flow]*InFlightLimit{}
 	} else if len(s.limits) > 2*s.keptCount {
-		maps.DeleteFunc(s.limits, func(_ Flow, l *InFlightLimit) bool { return l.inFlightBytes == 0 && now-l.updateTime > inFlightWindow })
+		maps.DeleteFunc(s.limits, func(_ Flow, l *InFlightLimit) bool {
+			return l.inFlightBytes == 0 && now-l.updateTime > inFlightWindow && now >= l.overloadEnd
+		})
 		s.keptCount = len(s.limits)
 	}
 	s.limits[flow] = &InFlightLimit{updateTime: now}

@@ -118,3 +118,38 @@ func TestLockTimeoutsDoNotLowerInFlightLimit(t *testing.T) {
 		require.Equal(t, isLockTimeout, limit.HasRoom(time.Hour))
 	}
 }
+
+// Each client has about one write in flight, and refusals return at once.
+func TestRefusalsOfLargeWritesFromManyClientsTakeLittleOfTheLink(t *testing.T) {
+	const clientCount, writeBytes, servedPerMs, duration = 1000, 60_000, 2, 20 * time.Second
+	limits, servedCount, refusedCount := make([]InFlightLimit, clientCount), 0, 0
+	for now, next := time.Hour, 0; now < time.Hour+duration; now += time.Millisecond {
+		freeCount := servedPerMs
+		for range clientCount / 100 { // A backlogged client tries each 100 ms.
+			limit, response := &limits[next*7919%clientCount], &pb.Response{}
+			if next += 1 + int(now/time.Second)%2*2; !limit.HasRoom(now) {
+				continue
+			}
+			if freeCount--; freeCount < 0 {
+				response.Failure = admission.FullFailure
+				refusedCount++
+			} else {
+				servedCount++
+			}
+			limit.BeginAttempt(writeBytes)
+			limit.EndAttempt(writeBytes, response, now)
+		}
+	}
+	require.Greater(t, servedCount, servedPerMs*int(duration.Milliseconds())*3/4)
+	require.Less(t, refusedCount, servedCount/2)
+}
+
+func TestOneRefusalOfALargeWritePausesOnlyForTheAdvisedDelay(t *testing.T) {
+	var limit InFlightLimit
+	for _, now := range []time.Duration{time.Hour, time.Hour + time.Minute} {
+		limit.BeginAttempt(1 << 20)
+		limit.EndAttempt(1<<20, &pb.Response{Failure: admission.FullFailure}, now)
+		require.False(t, limit.HasRoom(now))
+		require.True(t, limit.HasRoom(now+admission.FullFailure.RetryDelay()))
+	}
+}

@@ -6,7 +6,7 @@
 // An attempt that got no definite answer may still apply, however the later
 // ones end. From then on the write is in doubt: its attempts say so, which makes
 // any leader log what it decides, and the caller hears a logged result or
-// "unknown", never "rejected".
+// "unknown", never "rejected". Only a late rejection of every such attempt ends the doubt.
 package retry
 
 import (
@@ -31,7 +31,7 @@ const (
 )
 
 // State is the retry state of one request. At most one attempt is current. The
-// owner must discard any late response to an earlier one: its conflict or
+// owner must not pass a late response to an earlier one to Decide: its conflict or
 // rejection says nothing about the attempts that followed.
 type State struct {
 	// IsWrite and IsBulk are set before the first attempt. A bulk request waits
@@ -40,8 +40,9 @@ type State struct {
 	IsWrite, IsBulk bool
 
 	inFlight     bool
-	inDoubt      bool
 	attemptCount int
+	// doubtCount is the number of a write's ended attempts that may apply.
+	doubtCount int
 	// overBudgetCount counts the overload retries for which the budget was empty.
 	overBudgetCount int
 	lastFailure     *pb.Failure
@@ -59,11 +60,20 @@ type Decision struct {
 func (s *State) BeginAttempt() (inDoubt bool) {
 	s.inFlight = true
 	s.attemptCount++
-	return s.inDoubt
+	return s.IsInDoubt()
 }
 
 // IsInDoubt reports whether an attempt that has ended may still apply.
-func (s *State) IsInDoubt() bool { return s.inDoubt }
+func (s *State) IsInDoubt() bool { return s.doubtCount > 0 }
+
+// RecordLateRejection takes the node's rejection of an attempt that has ended as lost, at most once for each.
+func (s *State) RecordLateRejection() { s.doubtCount = max(s.doubtCount-1, 0) }
+
+func (s *State) recordDoubt() {
+	if s.IsWrite {
+		s.doubtCount++
+	}
+}
 
 // GetAttemptTimeout returns how long the current attempt may stay unanswered.
 // It doubles with each attempt, so that a slow shard eventually gets to answer.
@@ -88,7 +98,7 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 		return Decision{Result: response}
 	case pb.Outcome_OUTCOME_REJECTED:
 	default:
-		s.inDoubt = s.IsWrite
+		s.recordDoubt()
 	}
 	s.lastFailure = response.Failure
 
@@ -101,7 +111,7 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
 		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw(CauseOverload) {
 			// A prompt refusal sheds lasting load, but only a write that is not in doubt can be refused.
-			if !s.inDoubt && !response.Failure.Transient {
+			if !s.IsInDoubt() && !response.Failure.Transient {
 				return Decision{Result: s.newResult(response.Failure)}
 			}
 			backoff = overBudgetBackoff << min(s.overBudgetCount, maxBacklogDoublings)
@@ -125,7 +135,7 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 // its timeout and the time that remains of it. An attempt that is sent just before the
 // deadline cannot be answered in time, and would turn "rejected" into "unknown".
 func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration) Decision {
-	if decision.Result != nil || s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
+	if decision.Result != nil || s.IsInDoubt() || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return decision
 	}
 	maxDelay := remaining - GetLastAttemptTime(timeout)
@@ -138,7 +148,7 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 
 // CheckLateRetry returns the result of a request whose retry FitDeadline has timed, but a busy process has run late, or nil.
 func (s *State) CheckLateRetry(timeout, remaining time.Duration) *pb.Response {
-	if s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED || remaining >= GetLastAttemptTime(timeout)/4*3 {
+	if s.IsInDoubt() || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED || remaining >= GetLastAttemptTime(timeout)/4*3 {
 		return nil
 	}
 	return s.newResult(s.lastFailure)
@@ -152,7 +162,9 @@ func GetLastAttemptTime(timeout time.Duration) time.Duration {
 // Abort returns the result of a request that stops early, as at its deadline.
 // The result names cause and the last attempt's failure.
 func (s *State) Abort(cause string) *pb.Response {
-	s.inDoubt = s.inDoubt || s.inFlight && s.IsWrite
+	if s.inFlight {
+		s.recordDoubt()
+	}
 	failure := &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: cause}
 	if last := s.lastFailure; last != nil {
 		failure = &pb.Failure{
@@ -164,7 +176,7 @@ func (s *State) Abort(cause string) *pb.Response {
 }
 
 func (s *State) newResult(failure *pb.Failure) *pb.Response {
-	if s.inDoubt {
+	if s.IsInDoubt() {
 		return &pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: failure}
 	}
 	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}
