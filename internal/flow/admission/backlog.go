@@ -18,7 +18,7 @@ const (
 
 // Backlog decides how long requests wait to be sent, in a gateway or a client.
 //
-// A backlog is an overload for a request once its delay has reached a quarter of that request's
+// A backlog is an overload for a request once its delay has reached getOverloadDelay of that request's
 // timeout, and it has stood for that timeout without draining. The request then waits only
 // briefly, so that those which are sent have time left. The oldest are refused, not the newest:
 // credit returns in bursts, which a short queue could not fill.
@@ -27,6 +27,12 @@ type Backlog struct {
 	start, peakDelay time.Duration
 	// refusingUntil is refusalMemory after the last refusal.
 	refusingUntil time.Duration
+}
+
+// getOverloadDelay returns the delay from which a standing backlog is an overload for a request with timeout.
+// A long timeout may use all of its wait first, because a split and its moves take seconds.
+func getOverloadDelay(timeout time.Duration) time.Duration {
+	return min(max(timeout/4, timeout-MaxWait), maxCreditWait)
 }
 
 // RecordDelay takes the wait of the oldest request.
@@ -39,19 +45,21 @@ func (b *Backlog) RecordDelay(delay, now time.Duration) {
 
 // RecordOverload adopts a node's report that requests with timeout meet an overload.
 func (b *Backlog) RecordOverload(timeout, now time.Duration) {
-	b.start, b.peakDelay, b.refusingUntil = min(b.start, now-timeout), max(b.peakDelay, timeout/4), now+refusalMemory
+	b.start, b.peakDelay = min(b.start, now-timeout), max(b.peakDelay, getOverloadDelay(timeout))
+	b.refusingUntil = now + refusalMemory
 }
 
 // recordFullQueue follows a refusal for lack of memory, without which the delay would have grown.
 func (b *Backlog) recordFullQueue(now time.Duration) {
-	b.peakDelay, b.refusingUntil = max(b.peakDelay, MaxWait), now+refusalMemory
+	b.peakDelay = max(b.peakDelay, maxCreditWait)
+	b.refusingUntil = now + refusalMemory
 }
 
 // getOverloadedTimeout returns the longest timeout for which the backlog is an overload.
 func (b *Backlog) getOverloadedTimeout(now time.Duration) time.Duration {
 	timeout := now - b.start
-	if b.peakDelay < MaxWait {
-		return min(timeout, 4*b.peakDelay)
+	if b.peakDelay < maxCreditWait {
+		return min(timeout, 4*b.peakDelay, b.peakDelay+MaxWait)
 	}
 	return timeout
 }
@@ -63,7 +71,7 @@ func (b *Backlog) CheckWait(wait, maxWait, timeout, now time.Duration) (failure 
 	case wait > min(timeout/overloadWaitDivisor, maxOverloadWait) && timeout <= b.getOverloadedTimeout(now):
 		failure = OverloadedFailure
 	case wait > maxWait:
-		failure = ExpiredFailure
+		failure, b.peakDelay = ExpiredFailure, max(b.peakDelay, getOverloadDelay(timeout))
 	default:
 		return nil
 	}

@@ -28,7 +28,10 @@ func (m *loadModel) run(duration time.Duration, arrivalRate, serviceRate int) (r
 		for index := range items {
 			items[index].Deadline = Deadline{Arrival: m.now, Timeout: m.timeout}
 		}
-		refusals := m.queue.Push(items, m.now)
+		var refusals []Refusal[testItem]
+		if len(items) > 0 {
+			refusals = m.queue.Push(items, m.now)
+		}
 		sent, late := m.queue.PopWhile(func(testItem) bool { freeCount--; return freeCount >= 0 }, m.now)
 		for _, refusal := range append(refusals, late...) {
 			result.failureCounts[refusal.Failure]++
@@ -58,10 +61,36 @@ func TestFullQueueIsNoOverloadUntilItOutlastsTheTimeout(t *testing.T) {
 	require.Positive(t, m.run(2*time.Second, 20, 1).failureCounts[OverloadedFailure])
 }
 
-func TestOverloadIsRecognizedAtTheTimeout(t *testing.T) {
+// At twice the capacity, the wait is half of the backlog's age.
+func TestOverloadIsRecognizedAtTheTimeoutOrTheLongestWait(t *testing.T) {
+	for timeout, expected := range map[time.Duration]time.Duration{4 * time.Second: 4 * time.Second, 10 * time.Second: 2 * maxCreditWait} {
+		m := newLoadModel(timeout, 1<<30)
+		require.Empty(t, m.run(expected-10*time.Millisecond, 20, 10).failureCounts)
+		require.Positive(t, m.run(50*time.Millisecond, 20, 10).failureCounts[OverloadedFailure])
+	}
+}
+
+// The sale gets 60% of its rate until its replicas have moved.
+func TestSurgeThatIsRelievedWithinTheTimeoutsOfItsRequestsRefusesNone(t *testing.T) {
 	m := newLoadModel(10*time.Second, 1<<30)
-	require.Zero(t, m.run(10*time.Second, 20, 10).failureCounts[OverloadedFailure])
-	require.Positive(t, m.run(50*time.Millisecond, 20, 10).failureCounts[OverloadedFailure])
+	require.Empty(t, m.run(16*time.Second, 10, 6).failureCounts)
+	require.Empty(t, m.run(10*time.Second, 10, 20).failureCounts)
+	require.Zero(t, m.queue.Len())
+}
+
+// Each burst takes 250 ms to send, which is longer than a request waits in an overload.
+func TestBurstsBelowTheCapacityDoNotProlongAnOverload(t *testing.T) {
+	m := newLoadModel(10*time.Second, 1<<30)
+	require.Positive(t, m.run(15*time.Second, 20, 10).failureCounts[OverloadedFailure])
+	sendBursts := func(count int) (refusedCount int) {
+		for range count {
+			refusedCount += m.run(time.Millisecond, 2500, 10).failureCounts[OverloadedFailure]
+			refusedCount += m.run(499*time.Millisecond, 0, 10).failureCounts[OverloadedFailure]
+		}
+		return refusedCount
+	}
+	sendBursts(1)
+	require.Zero(t, sendBursts(10))
 }
 
 func TestStandingQueueOfClosedLoopIsNoOverload(t *testing.T) {
@@ -74,7 +103,8 @@ func TestOverloadKeepsGoodputAndShortDelayAndEndsAtOnce(t *testing.T) {
 	for _, timeout := range []time.Duration{0, 200 * time.Millisecond, 10 * time.Second} {
 		for _, arrivalRate := range []int{12, 20, 100} {
 			m, maxWait := newLoadModel(timeout, 1<<30), min(cmp.Or(timeout, unstatedTimeout)/4, 220*time.Millisecond)
-			require.Equal(t, 200_000, m.run(20*time.Second, arrivalRate, 10).sentCount)
+			onset := max(20*time.Second, time.Second+getOverloadDelay(timeout)*time.Duration(arrivalRate)/time.Duration(arrivalRate-10))
+			require.EqualValues(t, 10*onset.Milliseconds(), m.run(onset, arrivalRate, 10).sentCount)
 			overload := m.run(20*time.Second, arrivalRate, 10)
 			require.Equal(t, 200_000, overload.sentCount)
 			require.Zero(t, overload.failureCounts[ExpiredFailure])

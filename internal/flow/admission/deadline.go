@@ -20,8 +20,9 @@ import (
 const (
 	// MaxWait bounds the wait of any request in a node. Its client then tries again.
 	MaxWait = 3 * time.Second
-	// maxCreditWait replaces it in a SenderQueue, where a retry would start again at the tail. Both together fit in an attempt of the Go client.
-	maxCreditWait = 5 * time.Second
+	// maxCreditWait replaces it in a SenderQueue, where a retry would start again at the tail. It leaves a
+	// second for the commit before the Go client repeats an attempt.
+	maxCreditWait = 7 * time.Second
 	// unstatedTimeout is assumed in an overload for a caller that states none. It is
 	// short, because a long queue would serve nothing to a caller with a short one.
 	unstatedTimeout = 200 * time.Millisecond
@@ -59,7 +60,7 @@ func GetSenderDelay(wait, transit time.Duration) time.Duration {
 
 // GetExpiry returns the last time at which the request's execution may start.
 func (d Deadline) GetExpiry() time.Duration {
-	margin, maxWait := d.Timeout/4, d.CreditWait+MaxWait
+	margin, maxWait := min(d.Timeout/4, MaxWait/2), d.CreditWait+MaxWait
 	if d.Timeout == 0 {
 		return d.Arrival + maxWait
 	}

@@ -16,9 +16,12 @@ const (
 	minKeptCount = 512
 )
 
+// A queue that is empty for minIdleDuration within refusalMemory holds only bursts. Their refusals would keep an overload from ever ending.
+const minIdleDuration = refusalMemory / 4
+
 // SenderQueue holds requests that wait for credit, in order of their arrival in the node. Outside an
-// overload, a request waits for up to half of its timeout, which leaves the other half to its
-// leader. A SenderQueue is not safe for concurrent use.
+// overload, a request leaves half of its timeout to its leader, or MaxWait if that is
+// less. A SenderQueue is not safe for concurrent use.
 type SenderQueue[T Item] struct {
 	// MaxWait bounds the wait of a request with any timeout.
 	MaxWait time.Duration
@@ -29,6 +32,8 @@ type SenderQueue[T Item] struct {
 	// sentCount requests have been sent since periodStart. peakSentCount is its decaying maximum.
 	sentCount, peakSentCount int
 	periodStart              time.Duration
+	// busyTime is when the queue last held or refused a request. It has been empty for idleDuration between idlePeriodStart and then.
+	busyTime, idleDuration, idlePeriodStart time.Duration
 }
 
 // senderEntry repeats what the scans of a queue read, so that they miss the CPU's cache for no item.
@@ -57,7 +62,7 @@ func (q *SenderQueue[T]) Len() int { return len(q.entries) }
 // Those that were sent back, or whose forward was lost, may be older than the queue.
 func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[T]) {
 	if len(q.entries) == 0 {
-		q.backlog.RecordDelay(0, now)
+		q.endIdlePeriod(now)
 	}
 	if !q.account.HasRoom(0) {
 		q.backlog.recordFullQueue(now)
@@ -77,10 +82,22 @@ func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[
 	return nil
 }
 
+// endIdlePeriod precedes a request that finds the queue empty.
+func (q *SenderQueue[T]) endIdlePeriod(now time.Duration) {
+	if q.busyTime-q.idlePeriodStart >= refusalMemory {
+		q.idlePeriodStart, q.idleDuration = q.busyTime, 0
+	}
+	if q.idleDuration, q.busyTime = q.idleDuration+now-q.busyTime, now; q.idleDuration >= minIdleDuration {
+		q.backlog, q.idlePeriodStart, q.idleDuration = Backlog{}, now, 0
+	}
+	q.backlog.RecordDelay(0, now)
+}
+
 // PopWhile removes the oldest requests up to the first that fails predicate. It passes over those that have waited too long.
 func (q *SenderQueue[T]) PopWhile(predicate func(T) bool, now time.Duration) (items []T, refusals []Refusal[T]) {
 	if len(q.entries) > 0 {
 		q.backlog.RecordDelay(now-q.entries[0].arrival, now)
+		q.busyTime = now
 	}
 	if now-q.periodStart >= sendPeriod {
 		q.periodStart, q.sentCount, q.peakSentCount = now, 0, q.peakSentCount/8*7
@@ -141,7 +158,7 @@ func (q *SenderQueue[T]) RemoveAll() []T {
 }
 
 func (q *SenderQueue[T]) checkWait(next senderEntry[T], now time.Duration) *pb.Failure {
-	maxWait := min(cmp.Or(next.timeout/2, MaxWait), q.MaxWait)
+	maxWait := min(cmp.Or(max(next.timeout/2, next.timeout-MaxWait), MaxWait), q.MaxWait)
 	return q.backlog.CheckWait(now-next.arrival, maxWait, cmp.Or(next.timeout, unstatedTimeout), now)
 }
 
@@ -155,5 +172,5 @@ func (q *SenderQueue[T]) GetRefusedTimeout(now time.Duration) time.Duration {
 
 // RecordRefusal notes that requests within GetRefusedTimeout were refused before they reached the queue.
 func (q *SenderQueue[T]) RecordRefusal(now time.Duration) {
-	q.backlog.refusingUntil = now + refusalMemory
+	q.backlog.refusingUntil, q.busyTime = now+refusalMemory, now
 }

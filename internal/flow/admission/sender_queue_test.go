@@ -63,7 +63,7 @@ func (m *senderModel) run(duration time.Duration, burstCount int, timeouts ...ti
 func TestOverloadedSenderFillsEachBurstOfCreditWithFreshRequests(t *testing.T) {
 	for _, timeout := range []time.Duration{200 * time.Millisecond, 10 * time.Second} {
 		m := newSenderModel()
-		require.LessOrEqual(t, m.run(15*time.Second, 25, timeout).maxWait, min(timeout/2, maxCreditWait))
+		require.LessOrEqual(t, m.run(15*time.Second, 25, timeout).maxWait, max(timeout/2, timeout-MaxWait))
 		overload := m.run(10*time.Second, 25, timeout)
 		require.Equal(t, 5000, overload.sentCount)
 		require.Equal(t, map[*pb.Failure]int{OverloadedFailure: 5000}, overload.failureCounts)
