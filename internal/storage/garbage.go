@@ -32,13 +32,17 @@ type garbageCollector struct {
 	hasFailed bool
 }
 
-// garbageMeasurement holds while the size of the files and the number of the active table's deletions are unchanged.
+// garbageMeasurement holds while the size of the files is unchanged. Its unflushed
+// part also requires that the number of the active table's deletions is.
 type garbageMeasurement struct {
 	fileBytes, deletionCount int64
 	// flushed is what the files hide by themselves, and unflushed what only the memory tables hide.
 	flushed, unflushed compaction.Garbage
 	// flushedKeys are the keys of the samples that count as flushed.
 	flushedKeys [][]byte
+	// liveKeys are those of the other samples. Each stands for sampleBytes.
+	liveKeys    [][]byte
+	sampleBytes int64
 }
 
 func (m *garbageMeasurement) sumBytes() int64 {
@@ -83,8 +87,10 @@ func (s *Store) collectGarbage(flush func()) error {
 	hadDeletions := measured != nil && measured.flushed.DeletedBytes+measured.unflushed.DeletedBytes > 0
 	if deletions.Count == 0 && !hadDeletions && !s.db.Compactions.HasDeletions() && !isDiskShort {
 		measured = &garbageMeasurement{}
-	} else if measured == nil || s.garbage.hasFailed || measured.fileBytes != s.FileBytes() || measured.deletionCount != deletions.Count {
+	} else if measured == nil || s.garbage.hasFailed || measured.fileBytes != s.FileBytes() {
 		measured = s.measureGarbage(deletions.Count)
+	} else if measured.deletionCount != deletions.Count {
+		measured = s.updateUnflushedGarbage(*measured, deletions.Count)
 	}
 	s.garbage.measurement.Store(measured)
 	hiddenBytes := deletions.HiddenMemoryBytes + measured.unflushed.DeletedBytes
@@ -128,17 +134,39 @@ func (s *Store) measureGarbage(deletionCount int64) *garbageMeasurement {
 		if !bytes.Equal(newest, sampled) {
 			measured.flushed.ReplacedBytes += byteCount
 			measured.flushedKeys = append(measured.flushedKeys, bytes.Clone(key))
-		} else if value, found := memtable.Get(snapshot.views, key); found && len(value) == 0 {
-			measured.unflushed.DeletedBytes += byteCount
-		} else if found {
-			measured.unflushed.ReplacedBytes += byteCount
+		} else {
+			measured.liveKeys, measured.sampleBytes = append(measured.liveKeys, bytes.Clone(key)), byteCount
 		}
 	})
 	// A compaction may have deleted a table, and the rows of a later flush look deleted to snapshot.
 	if err != nil || !snapshot.files.IsCurrent() {
 		return &garbageMeasurement{}
 	}
+	measured.countUnflushed(snapshot)
 	return measured
+}
+
+// updateUnflushedGarbage reads no file. The files of a store with steady deletions change far less often than its memory tables.
+func (s *Store) updateUnflushedGarbage(measured garbageMeasurement, deletionCount int64) *garbageMeasurement {
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		return &garbageMeasurement{}
+	}
+	defer snapshot.Close()
+	measured.deletionCount = deletionCount
+	measured.countUnflushed(snapshot)
+	return &measured
+}
+
+func (m *garbageMeasurement) countUnflushed(snapshot *Snapshot) {
+	m.unflushed = compaction.Garbage{}
+	for _, key := range m.liveKeys {
+		if value, found := memtable.Get(snapshot.views, key); found && len(value) == 0 {
+			m.unflushed.DeletedBytes += m.sampleBytes
+		} else if found {
+			m.unflushed.ReplacedBytes += m.sampleBytes
+		}
+	}
 }
 
 // EstimateLiveBytes returns DiskBytes without the garbage that CollectGarbage has measured.

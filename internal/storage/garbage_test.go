@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
 	"github.com/finchline/splitkv/test/knownbugs"
@@ -81,4 +82,48 @@ func TestRangeThatDoesNotFitDoesNotBlockReclaimOfLaterRanges(t *testing.T) {
 
 func TestKnownBugGarbageStaysIfLiveRowsOfOneRangeDoNotFit(t *testing.T) {
 	knownbugs.ExpectFailure(t, "HANG-1", !reclaimOnShortDisk(t, isEven, 50<<20, 1<<40, true), "the compaction of one table ran out of space")
+}
+
+// openCountingFS counts the tables that are opened for reading.
+type openCountingFS struct {
+	vfs.FS
+	openCount atomic.Int64
+}
+
+func (f *openCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if path.Ext(name) == ".sst" {
+		f.openCount.Add(1)
+	}
+	return f.FS.Open(name, options...)
+}
+
+func TestUnflushedDeletionsAreMeasuredWithoutReadingFiles(t *testing.T) {
+	runtime, disk := env.NewSystem(), &openCountingFS{FS: vfs.NewMem()}
+	defer runtime.Close()
+	engine := storage.NewEngine(storage.Options{FS: disk, Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
+	defer engine.Close()
+	store, err := engine.Create(storeDirectory, storage.Mark{}, nil, nil)
+	require.NoError(t, err)
+	defer storagetest.WaitForCallback(store.Close)
+	const rowCount = 384
+	var rows []byte
+	for row := range rowCount {
+		rows = storage.AppendEffect(rows, fmt.Appendf(nil, "d%03d", row), make([]byte, 64<<10), nil)
+	}
+	flushEffects(t, store, rows, 1)
+	deleteAndMeasure := func(firstRow, endRow int, index ids.Index) {
+		var deletions []byte
+		for row := firstRow; row < endRow; row++ {
+			deletions = storage.AppendEffect(deletions, fmt.Appendf(nil, "d%03d", row), nil, nil)
+		}
+		require.NoError(t, store.Apply(deletions, storage.Mark{Index: index}))
+		require.Eventually(t, func() bool {
+			store.CollectGarbage(func() {})
+			return store.EstimateLiveBytes() < store.DiskBytes()*int64(rowCount-endRow+rowCount/16)/rowCount
+		}, time.Minute, time.Millisecond)
+	}
+	deleteAndMeasure(0, rowCount/4, 2)
+	openCount := disk.openCount.Load()
+	deleteAndMeasure(rowCount/4, rowCount/2, 3)
+	require.Equal(t, openCount, disk.openCount.Load())
 }
