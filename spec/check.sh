@@ -79,9 +79,15 @@ expect_violation SPLIT_DROPS_DECISIONS 'whole_reads|whole_backups'
 expect_violation SPLIT_DROPS_INTENTS whole_reads
 expect_violation NO_SWEEPER all_reclaimed
 
+verify_model hold.pml VOTER_COUNT=5
 verify_model hold.pml
 expect_violation NO_CONFIRMATION no_early_expiry
+expect_violation RECENT_READING no_early_expiry
+expect_violation ACKNOWLEDGEMENT_CONFIRMS no_early_expiry
 
 verify_model hold.pml ONE_ROUND_TRIP=1
 expect_violation LEADER_LOGS_AT_ONCE no_early_expiry
 expect_violation ANSWER_BEFORE_LEADER_SYNC no_lost_hold
+expect_violation VOTER_COUNT=5 no_early_expiry
+expect_violation REPLACE_IN_TERM logs_match
+expect_violation FORBID_ELECTION_WITHOUT_FAULT no_election_without_fault
