@@ -35,6 +35,9 @@ const (
 	batchedIntervalFactor        = 4
 	// Beyond maxBatchDelay, a request gathers for no longer than its timeout divided by timeoutBatchDivisor.
 	timeoutBatchDivisor = 16
+	// Unless a node or the link needs a longer delay, a batch of minEagerRequests leaves once it has half of the
+	// connection's requests. Callers that wait for their responses would otherwise spend most of their time here.
+	minEagerRequests = 12
 	// A batch above maxInlineBytes takes longer to write than a goroutine takes to start.
 	maxInlineBytes = 16 << 10
 )
@@ -215,7 +218,8 @@ func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
 // more requests, it sets the timer instead.
 func (s *sender) checkDue(now time.Duration) bool {
 	if len(s.queue) != 1 || s.unansweredCount == 0 || now >= s.dueTime ||
-		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > s.getMaxBatchedInterval() {
+		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > s.getMaxBatchedInterval() ||
+		s.queue[0].requestCount >= max(minEagerRequests, s.unansweredCount) && s.getBatchDelay() == minBatchDelay {
 		return len(s.queue) > 0
 	}
 	if s.timerTime == 0 || s.dueTime < s.timerTime {

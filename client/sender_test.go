@@ -77,3 +77,23 @@ func TestOnlyResponsesWithLongTimeoutsMayWaitForOthers(t *testing.T) {
 	require.Zero(t, getResponseDelay(newPut("a"), 10*time.Second, 3100*time.Millisecond), "the short request may be unanswered")
 	require.Equal(t, 50*time.Millisecond, getResponseDelay(newPut("a"), 10*time.Second, 3200*time.Millisecond))
 }
+
+func TestSenderDoesNotHoldMostOfItsRequests(t *testing.T) {
+	for _, state := range []struct {
+		queuedCount, unansweredCount int
+		advisedDelay                 time.Duration
+		isDueExpected                bool
+	}{
+		{minEagerRequests, minEagerRequests, 0, true},
+		{minEagerRequests - 1, 1, 0, false},
+		{minEagerRequests, minEagerRequests + 1, 0, false},
+		{minEagerRequests, 1, maxBatchDelay, false},
+	} {
+		// A pending timer keeps checkDue from setting one.
+		s := sender{
+			queue: []*encodedBatch{{requestCount: state.queuedCount}}, unansweredCount: state.unansweredCount,
+			advisedDelay: state.advisedDelay, dueTime: minBatchDelay, timerTime: minBatchDelay,
+		}
+		require.Equal(t, state.isDueExpected, s.checkDue(0), "%+v", state)
+	}
+}
