@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/readspread"
 )
@@ -170,6 +171,29 @@ func TestGatewaySpreadsScansOnlyWhileTheShardIsBusy(t *testing.T) {
 	s.RunFor(readspread.Duration)
 	followerCount, otherCount = runScans(1, 12)
 	s.Zero(followerCount + otherCount)
+}
+
+func TestGetsAreSpreadOnlyWithoutAnIdleCore(t *testing.T) {
+	var utilization float64
+	s := newScenario(t, 1, []scenarioOption{
+		withNodeCount(4), withUniformDisks, withLargeFiles, withBudget(func(b *budget.Budget) { b.Limits.CoreCount = 1 }),
+		withNodeOptions(func(options *node.Options) {
+			options.GetResourceSignals = func() signals.Resources { return signals.Resources{CPUUtilization: utilization} }
+		}),
+	})
+	s.put(leftKey, strings.Repeat("x", 256<<10))
+	for _, utilization = range []float64{0.7, 1} {
+		s.RunFor(2 * signals.SampleInterval)
+		const roundCount, concurrency = 20, 12
+		for range roundCount {
+			servedCount := 0
+			for range concurrency {
+				s.spare.Send(NewGet(leftKey), func(response *pb.Response) { servedCount += len(response.Records) })
+			}
+			s.WaitUntil("every get is served", func() bool { return servedCount == concurrency })
+		}
+		s.Equal(utilization == 1, countFollowerReads(s.follower)+countFollowerReads(s.other) > 0, "CPUUtilization %v", utilization)
+	}
 }
 
 func TestRandomFaultsWithFollowerReads(t *testing.T) {

@@ -82,6 +82,7 @@ type Pacer struct {
 
 	windowStart               time.Time
 	requestCount, sampleCount int
+	getCount                  int
 	shardSamples              map[ids.ShardID]int
 	earlyBytes, lateBytes     int
 }
@@ -91,11 +92,11 @@ func NewPacer(coreCount int) *Pacer {
 	return &Pacer{coreCount: coreCount, shardSamples: make(map[ids.ShardID]int)}
 }
 
-// CountRequests records count requests. It calls getShard for a sample of their indexes.
-func (p *Pacer) CountRequests(count int, getShard func(index int) ids.ShardID) {
+// CountRequests records count requests, of which getCount are gets. It calls getShard for a sample of their indexes.
+func (p *Pacer) CountRequests(count, getCount int, getShard func(index int) ids.ShardID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.requestCount += count
+	p.requestCount, p.getCount = p.requestCount+count, p.getCount+getCount
 	for index := range min(count, maxSampleCount-p.sampleCount) {
 		p.shardSamples[getShard(index)]++
 		p.sampleCount++
@@ -187,6 +188,11 @@ func (p *Pacer) updateInterval(now time.Time) {
 	p.isBusy = rate >= busyRate || p.isBusy && rate >= lightRate
 	shardCount := p.countBusyShards()
 	unextended := p.chooseInterval(rate, shardCount)
+	// Gets share no entry or sync, and at this rate they fill their frames by themselves.
+	// Callers that wait for them span several rounds of minInterval, and so pass for steady ones.
+	if 2*p.getCount > p.requestCount && float64(p.getCount)*minInterval.Seconds() >= maxRoundRequests*age.Seconds() {
+		unextended = 0
+	}
 	target, isUnsteady := p.extendInterval(unextended, rate, shardCount), p.isUnsteady()
 	p.unpacedRate = 0
 	switch {
@@ -208,7 +214,7 @@ func (p *Pacer) updateInterval(now time.Time) {
 		p.clientDelay.Store(0)
 	}
 	p.windowStart, p.wasUnsteady = now.Add(-wall%windowDuration), isUnsteady
-	p.requestCount, p.sampleCount, p.earlyBytes, p.lateBytes = 0, 0, 0, 0
+	p.requestCount, p.getCount, p.sampleCount, p.earlyBytes, p.lateBytes = 0, 0, 0, 0, 0
 	clear(p.shardSamples)
 }
 

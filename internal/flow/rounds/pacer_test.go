@@ -18,6 +18,7 @@ type loadModel struct {
 	*Pacer
 	now        time.Time
 	shardCount int
+	getShare   float64
 	// servedCount is cumulative.
 	servedCount int
 	// missesTrialProbes models a loop that wakes too late for them.
@@ -53,7 +54,7 @@ func (m *loadModel) runLoad(duration time.Duration, countArrivals func(readCount
 		if start.IsZero() {
 			m.unpacedStepCount++
 		}
-		m.CountRequests(unreadCount, func(index int) ids.ShardID { return ids.ShardID((m.servedCount + index) % m.shardCount) })
+		m.CountRequests(unreadCount, int(m.getShare*float64(unreadCount)), func(index int) ids.ShardID { return ids.ShardID((m.servedCount + index) % m.shardCount) })
 		m.servedCount, readCount, unreadCount = m.servedCount+unreadCount, unreadCount, 0
 		start, probeTime = m.ScheduleRound(m.now)
 	}
@@ -200,4 +201,17 @@ func TestNodesStartRoundsTogether(t *testing.T) {
 	secondStart, _ := second.ScheduleRound(second.now)
 	require.Equal(t, firstStart, secondStart)
 	require.True(t, firstStart.After(second.now))
+}
+
+func TestFloodOfGetsIsNotPaced(t *testing.T) {
+	for _, load := range []struct {
+		rate, getShare  float64
+		isPacedExpected bool
+	}{{800_000, 1, false}, {800_000, 0.1, true}, {100_000, 1, true}} {
+		model := newLoadModel(8, 1)
+		model.runOpenLoop(100_000, 2*time.Second)
+		model.getShare = load.getShare
+		model.runOpenLoop(load.rate, 2*time.Second)
+		require.Equal(t, load.isPacedExpected, model.IsPaced(), "%+v", load)
+	}
 }

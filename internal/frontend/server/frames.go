@@ -35,7 +35,7 @@ func newFrameLoops(getNode func() Node, pacer *rounds.Pacer, cork *rounds.Cork) 
 	execute := func(requests kv.RequestBatch, responder Responder) {
 		node := getNode()
 		maxprocs.CountRequests(requests.Len())
-		pacer.CountRequests(requests.Len(), func(index int) ids.ShardID {
+		pacer.CountRequests(requests.Len(), requests.CountGets(), func(index int) ids.ShardID {
 			if key, isValid := requests.GetFirstKey(index); isValid {
 				return node.Routes().Lookup(key).GetShard().ShardID()
 			}

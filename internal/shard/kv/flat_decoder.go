@@ -29,6 +29,16 @@ type RequestBatch struct {
 // Len returns the number of requests.
 func (b *RequestBatch) Len() int { return len(b.Messages) + len(b.FlatWrites) }
 
+// CountGets returns the number of requests that are gets.
+func (b *RequestBatch) CountGets() (getCount int) {
+	for _, request := range b.Messages {
+		if request.Get != nil {
+			getCount++
+		}
+	}
+	return getCount
+}
+
 // GetFirstKey returns the key that routes a request. The indexes of FlatWrites precede those of Messages.
 func (b *RequestBatch) GetFirstKey(index int) (key []byte, isValid bool) {
 	if index < len(b.FlatWrites) {

@@ -29,6 +29,8 @@ const (
 
 const (
 	maxStepCallCount = 128
+	// From minPrefetchedCalls on, the cache misses of a step's gets overlap.
+	minPrefetchedCalls = 4
 	// maxJobBytes bounds the keys of one job to a few hundred.
 	maxJobBytes = 16 << 10
 	// A response is charged once its size is known. Until then its task holds up to
@@ -162,6 +164,14 @@ func (e *readExecutor) startJobs(now time.Duration, getReadTime func() ids.Times
 	return expired
 }
 
+// isWorthSpreading keeps gets on a leader that has idle cores: dividing a client's batches costs both ends more
+// than the gets do. Scans get only a part of the cores, and a follower has reads only while they are spread.
+func (e *readExecutor) isWorthSpreading(class readClass) bool {
+	r := e.replica
+	return e.classes[class].meter.IsBusy(r.shared.Runtime.Elapsed()) &&
+		(class == costlyReads || r.leader == nil || r.shared.Host.GetResourceSignals().HasNoIdleCore())
+}
+
 // startJob takes calls of one class.
 func (e *readExecutor) startJob(calls []Call, now ids.Timestamp) {
 	class := getReadClass(calls[0])
@@ -171,7 +181,7 @@ func (e *readExecutor) startJob(calls []Call, now ids.Timestamp) {
 		store: r.applied.store, txns: r.applied.txns, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now},
 	}
 	job.reader.LatestExpiry = r.applied.LatestExpiry
-	job.isBusy = (reads.meter.IsBusy(r.shared.Runtime.Elapsed()) || r.shared.Config.SpreadsAllReads) &&
+	job.isBusy = (e.isWorthSpreading(class) || r.shared.Config.SpreadsAllReads) &&
 		r.applied.Shard.ShardID() != ids.SystemShard && r.shared.Host.GetClusterVersion().Allows(ids.FeatureFollowerReads)
 	reads.jobCount++
 	r.shared.ReadSchedulers[class].Submit(&reads.flow, func() (isDone bool) {
@@ -213,6 +223,9 @@ func (j *readJob) serveCalls(calls []Call) {
 		return r.shared.Engine.Pins.Add(snapshot, j.reader.Range)
 	}
 	j.reader.OnSkippedRows = j.recordSkippedRows
+	if len(calls) >= minPrefetchedCalls {
+		prefetchFirstKeys(snapshot, calls)
+	}
 	now, served := r.shared.Runtime.Elapsed(), calls[:0]
 	// A call belongs to its caller again once it has been answered.
 	servedKeys := make([][]byte, 0, maxStepCallCount)
@@ -245,6 +258,17 @@ func (j *readJob) serveCalls(calls []Call) {
 	r.shared.Counters.Reads.Add(int64(len(served)))
 	end := r.shared.Runtime.Elapsed()
 	r.recordServed(j.shard, served, func(index int) []byte { return servedKeys[index] }, latency.Stages{latency.Reading: end - now}, end)
+}
+
+func prefetchFirstKeys(snapshot *storage.Snapshot, calls []Call) {
+	const typicalKeyBytes = 48
+	storeKeys, buffer := make([][]byte, len(calls)), make([]byte, 0, len(calls)*typicalKeyBytes)
+	for index, call := range calls {
+		start := len(buffer)
+		buffer = keys.AppendRecordKey(buffer, call.GetFirstKey())
+		storeKeys[index] = buffer[start:]
+	}
+	snapshot.Prefetch(storeKeys)
 }
 
 // recordSkippedRows passes a follower's scan of many expired rows on to the leader, which alone can purge them.
