@@ -93,11 +93,13 @@ func (s *replicaSet) requestLogRelease(record *statepb.Catalog) {
 // The caller holds s.mu.
 func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.RecoveryReply) {
 	record := s.shared.Catalog.Get(shard)
-	if record.GetState() != statepb.Catalog_STATE_DAMAGED || s.changing[shard] || !reply.ConfirmedLeader {
+	if record.GetState() != statepb.Catalog_STATE_DAMAGED || s.changing[shard] || !reply.ConfirmedLeader || s.isNeededByChild(shard) {
 		return
 	}
 	committed, err := s.findCommittedVoters(record)
-	if err != nil {
+	if errors.Is(err, raftlog.ErrCorrupt) { // The leader has applied every change that this log knows to be committed.
+		committed = reply.Shard
+	} else if err != nil {
 		return
 	}
 	var discardedDirectory string

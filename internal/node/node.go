@@ -54,6 +54,8 @@ type Network interface {
 	// Send never blocks, and returns false only if message was certainly not
 	// sent. message must not change afterwards.
 	Send(to ids.NodeID, message *peerpb.Message) bool
+	// Contact tries once to give a node this one's address. It never blocks, and a failure has no effect.
+	Contact(to ids.NodeID)
 	// GetQueuedBytes returns the size of the replicas' messages that wait to be sent to a node.
 	GetQueuedBytes(to ids.NodeID) int
 	// GetSegmentCounts returns how many packets were sent to a node so far, and how many were lost.
@@ -135,8 +137,8 @@ type Node struct {
 	dialBackFailure               atomic.Pointer[string]
 	// isIdle means that no replica needed the last tick. Each wake-up then costs more than the work that it does.
 	isIdle atomic.Bool
-	// absentPingCount belongs to pingAbsentNodes.
-	absentPingCount int
+	// These belong to pingAbsentNodes.
+	absentPingCount, removedContactCount int
 	// isStopped ends the periodic tasks.
 	isStopped atomic.Bool
 

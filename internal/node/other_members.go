@@ -14,8 +14,9 @@ import (
 
 const (
 	firstNodePingInterval = time.Second
-	// At most maxAbsentNodePings absent nodes get a ping in each absentNodePingInterval.
+	// In each absentNodePingInterval, at most maxAbsentNodePings members get a ping, and maxRemovedNodeContacts removed nodes a dial.
 	maxAbsentNodePings     = 4
+	maxRemovedNodeContacts = 16
 	absentNodePingInterval = time.Second
 	// memberContactTimeout covers a ping interval and the longest pause between a peer's attempts to connect.
 	memberContactTimeout = 3 * time.Second
@@ -68,13 +69,19 @@ func (n *Node) isTrackedPeer(id ids.NodeID) bool {
 }
 
 // pingAbsentNodes lets a node that returns learn of this one, although all nodes that it knew may be lost. It would otherwise
-// take every shard for lost, and a recovery through it would create second owners. Removed nodes get a ping only in an outage.
+// take every shard for lost, and a recovery through it would create second owners.
 func (n *Node) pingAbsentNodes() {
 	isCutOff := n.directory.IsCutOff()
 	if !isCutOff && (directoryHost{n}).GetSystemLeaderTerm() == 0 {
 		return
 	}
-	absent, suspects := n.directory.ListAbsentNodes(isCutOff), n.directory.ListSuspectNodes()
+	absent, removed := n.directory.ListAbsentNodes()
+	// Most removed nodes never answer. A ping would redial them, from the budget that the members need.
+	for range min(len(removed), maxRemovedNodeContacts) {
+		n.removedContactCount++
+		n.options.Network.Contact(removed[n.removedContactCount%len(removed)])
+	}
+	suspects := n.directory.ListSuspectNodes()
 	if isCutOff { // No leader marks a node as dead meanwhile.
 		suspects = n.directory.ListPresumedLiveNodes()
 	}

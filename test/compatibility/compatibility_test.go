@@ -99,6 +99,7 @@ type noNetwork struct{}
 
 func (noNetwork) Send(ids.NodeID, *peerpb.Message) bool { return false }
 
+func (noNetwork) Contact(ids.NodeID)                                       {}
 func (noNetwork) GetQueuedBytes(ids.NodeID) int                            { return 0 }
 func (noNetwork) GetSegmentCounts(ids.NodeID) (sentCount, lostCount int64) { return 0, 0 }
 

@@ -213,6 +213,11 @@ func (l *link) scheduleArrival(packet *Packet, arrival time.Duration) time.Durat
 	return l.lastArrival
 }
 
+// Contact implements node.Network. Any packet stands for a handshake.
+func (i *incarnation) Contact(to ids.NodeID) {
+	i.machine.cluster.Network.send(i, to, &peerpb.Message{})
+}
+
 // GetQueuedBytes implements node.Network.
 func (i *incarnation) GetQueuedBytes(to ids.NodeID) int {
 	c := i.machine.cluster

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"bytes"
 	"path"
-	"regexp"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
@@ -15,15 +17,18 @@ import (
 const unmovedLogBytes = 600 << 10
 
 // corruptColdEntry damages every copy of coldMarker in the log of m.
-func (s *scenario) corruptColdEntry(m *Machine) {
+func (s *scenario) corruptColdEntry(m *Machine) { s.corruptLogContent(m, []byte(coldMarker)) }
+
+// corruptLogContent damages every copy of content in the log of m.
+func (s *scenario) corruptLogContent(m *Machine, content []byte) {
 	names, err := m.Disk.List(scenarioLayout.Log())
 	s.NoError(err)
 	for _, name := range names {
 		filePath := path.Join(scenarioLayout.Log(), name)
 		data, err := diskio.ReadFile(m.Disk, filePath)
 		s.NoError(err)
-		for _, match := range regexp.MustCompile(coldMarker).FindAllIndex(data, -1) {
-			s.NoError(m.Disk.CorruptByte(filePath, int64(match[0])))
+		for offset := bytes.LastIndex(data, content); offset >= 0; offset = bytes.LastIndex(data[:offset], content) {
+			s.NoError(m.Disk.CorruptByte(filePath, int64(offset)))
 		}
 	}
 }
@@ -83,4 +88,34 @@ func TestDamagedUnappliedEntryStopsOnlyItsReplica(t *testing.T) {
 		s.startAll()
 		s.requireValue(coldKey, coldMarker)
 	}, withLogHoldBytes(1<<30), withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = unmovedLogBytes / 2 }))
+}
+
+func TestLogWithDamagedMembershipEntryIsReleasedWithoutSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.other.Kill() // The others then hold their logs, and index them.
+		s.fillSegments(unmovedLogBytes / 2)
+		s.waitForFailpoint(s.follower, "flush.ingest.after")
+		s.RunFor(time.Second)
+		s.follower.Stall("flush.write.before")
+		var change []byte
+		s.Network.Drop(matchShards(s.parentID).to(s.follower).and(func(p *Packet) bool {
+			for _, entry := range p.Message.Replica.GetRaft().GetEntries() {
+				if raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 {
+					change = entry.Data
+				}
+			}
+			return isSnapshot(p)
+		}))
+		s.moveReplica(s.parentID, &Machine{}, s.spare)
+		s.fillSegments(unmovedLogBytes)
+		s.RunFor(3 * time.Second)
+		s.follower.Kill()
+		s.corruptLogContent(s.follower, change)
+		s.follower.Start()
+		s.waitForFailpoint(s.follower, "destroy.record.after")
+		s.True(s.follower.Node().Stats().IsLogDamaged)
+		s.other.Start()
+		s.WaitUntil("the damage is gone", func() bool { return !s.follower.Node().Stats().IsLogDamaged })
+		s.Zero(s.countSnapshots(s.follower))
+	}, withNodeCount(4), withLogHoldBytes(1<<30), withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = unmovedLogBytes / 2 }))
 }

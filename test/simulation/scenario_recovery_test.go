@@ -278,3 +278,25 @@ func TestForgottenVoteDoesNotElectRemovedVoter(t *testing.T) {
 		s.requireCandidateLoses(appends, finishElection)
 	}, withNodeCount(4))
 }
+
+// The follower reboots before the cutover. A fifth voter is down, so only a committed entry can end its recovery.
+func TestLeaderOfFrozenParentConfirmsRecovery(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		fifth := s.addTwoVoters()
+		s.RunFor(500 * time.Millisecond)
+		fifth.Kill()
+		reboot(s.follower)
+		split := s.completeSplit()
+		s.follower.Start()
+		startTime := s.Elapsed()
+		s.waitForCutover(s.follower)
+		for _, child := range split.ListChildIDs() {
+			s.RunFor(100 * time.Millisecond)
+			s.waitForRecovery(s.follower, uint64(child))
+		}
+		s.Less(s.Elapsed()-startTime, 5*time.Second)
+		s.Zero(s.countSnapshots(s.follower))
+		s.other.Kill()
+		s.put(leftKey, "needs the follower")
+	}, withNodeCount(5))
+}

@@ -110,23 +110,21 @@ func TestRecoveryThroughRemovedNodeIsRefused(t *testing.T) {
 	})
 }
 
+func TestRemovedNodeIsContactedWhileSystemShardServes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.markOtherAsRemoved(s.loseAllThatOtherKnows()[0])
+		s.RunFor(20 * time.Second) // No node tracks other any more.
+		s.other.Start()
+		s.requireNothingToRecover(s.other, newRecoveryOfAll())
+	})
+}
+
 // See journal/bug-loss-59-stale-coordinator.md.
 func TestKnownBugStaleNodeThatNoLiveNodeReachesRecoversHealthyShards(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
 	s.loseAllThatOtherKnows()
 	s.Network.Isolate(s.other)
-	s.other.Start()
-	report, err := RecoveryNetwork{Coordinator: s.other}.RecoverShards(newRecoveryOfAll())
-	knownbugs.ExpectFailure(t, "LOSS-59", len(report.GetShards()) > 0, fmt.Sprintf("%d healthy shards were rebuilt, with error %v", len(report.GetShards()), err))
-}
-
-// The network is intact, but no node pings a removed one while the system shard serves.
-func TestKnownBugRemovedNodeBesideHealthySystemShardRecoversHealthyShards(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	s.markOtherAsRemoved(s.loseAllThatOtherKnows()[0])
-	s.RunFor(20 * time.Second) // No node tracks other any more.
 	s.other.Start()
 	report, err := RecoveryNetwork{Coordinator: s.other}.RecoverShards(newRecoveryOfAll())
 	knownbugs.ExpectFailure(t, "LOSS-59", len(report.GetShards()) > 0, fmt.Sprintf("%d healthy shards were rebuilt, with error %v", len(report.GetShards()), err))

@@ -65,9 +65,9 @@ func (s *Service) ListPresumedLiveNodes() []ids.NodeID {
 	})
 }
 
-// ListAbsentNodes returns, in order, the nodes that the registry marks as dead, and with includesRemoved
-// those that it marks as removed. It omits the retired ones, and those whose address another node has.
-func (s *Service) ListAbsentNodes(includesRemoved bool) (nodeIDs []ids.NodeID) {
+// ListAbsentNodes returns, in order, the nodes that the registry marks as dead, and those that it marks
+// as removed or retired. It omits those whose address another node has.
+func (s *Service) ListAbsentNodes() (deadIDs, removedIDs []ids.NodeID) {
 	b := &s.cache.addresses
 	b.mu.RLock()
 	defer b.mu.RUnlock()
@@ -76,13 +76,13 @@ func (s *Service) ListAbsentNodes(includesRemoved bool) (nodeIDs []ids.NodeID) {
 		lastIDs[entry.Node.Address] = max(lastIDs[entry.Node.Address], id)
 	}
 	for _, id := range slices.Sorted(maps.Values(lastIDs)) {
-		entry := b.nodes[id]
-		isRemoved := entry.Node.State == pb.Node_STATE_REMOVED
-		if !entry.IsRetired && (isRemoved && includesRemoved || !isRemoved && entry.IsDead) {
-			nodeIDs = append(nodeIDs, id)
+		if entry := b.nodes[id]; entry.Node.State == pb.Node_STATE_REMOVED {
+			removedIDs = append(removedIDs, id)
+		} else if entry.IsDead {
+			deadIDs = append(deadIDs, id)
 		}
 	}
-	return nodeIDs
+	return deadIDs, removedIDs
 }
 
 // ListSuspectNodes returns, in order, the members that do not report to this leader of the system shard, and are not yet dead.

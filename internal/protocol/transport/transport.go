@@ -157,6 +157,22 @@ func (t *Transport) Send(to ids.NodeID, message *peerpb.Message) bool {
 	return queued
 }
 
+// Contact dials a peer once, unless its control lane runs, so that the handshake gives it this node's address.
+// It never blocks. A failure is not reported, and takes nothing from the budget of redials.
+func (t *Transport) Contact(to ids.NodeID) {
+	l := &t.getPeer(to).lanes[controlLane]
+	if !t.isStarted() || t.outboundBlocked.Load() || l.getState() != stateStopped || !t.addTask() {
+		return
+	}
+	go func() {
+		defer t.tasks.Done()
+		if c, err := l.dial(redialTimeout); err == nil {
+			l.addConnection(c)
+			l.serveConnection(c)
+		}
+	}()
+}
+
 // GetQueuedBytes returns the size of the control lane's queue to a peer.
 func (t *Transport) GetQueuedBytes(to ids.NodeID) int {
 	return t.getPeer(to).lanes[controlLane].getQueueBytes()

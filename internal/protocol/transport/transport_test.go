@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -297,6 +298,27 @@ func TestIdleCloseLosesNothing(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return first.Stats()[controlLane].ConnectionCount == 0 })
 	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}
+
+func TestContactGivesPeerTheAddressAndNeverRedials(t *testing.T) {
+	first, second := startPair(t, nil)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	first.LearnAddress(3, listener.Addr().String())
+	first.Contact(3)
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	require.NoError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(20*minRedialDelay)))
+	_, err = listener.Accept()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Zero(t, first.downCount.Load())
+
+	first.Contact(2)
+	require.Eventually(t, func() bool { return second.GetAddress(1) == first.address }, time.Minute, time.Millisecond)
+	require.True(t, second.Send(1, newPing(7)))
+	require.EqualValues(t, 7, first.receiveMessage(t).Ping.SentNanos)
 }
 
 // cuttingPeers closes each connection after a random time.

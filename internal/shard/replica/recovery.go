@@ -129,13 +129,26 @@ func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.Recover
 		if l.followers.getProgress(sender).Match == r.group.lastIndex {
 			r.group.raft.ProbeLog(sender)
 		}
-		if !query.HasFloor && !r.applied.IsFrozen() {
-			l.submitControl(&statepb.Control{}, nil, func(applied bool) {
-				if applied {
-					reply(r.applied.Shard, true)
-				}
-			})
+		if !query.HasFloor {
+			l.commitNewEntry(func() { reply(r.applied.Shard, true) })
 		}
+	}
+}
+
+// commitNewEntry calls done once an entry that this leader proposes from now on has been applied. It may never call it.
+func (l *leader) commitNewEntry(done func()) {
+	if !l.replica.applied.IsFrozen() {
+		l.submitControl(&statepb.Control{}, nil, func(applied bool) {
+			if applied {
+				done()
+			}
+		})
+	} else if index, err := l.group.propose(nil, nil); err == nil { // Only empty entries follow a cutover, like that of an election.
+		l.replica.runAfterApplied(index, func() {
+			if !l.closed {
+				done()
+			}
+		})
 	}
 }
 
