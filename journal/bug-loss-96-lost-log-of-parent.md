@@ -14,4 +14,20 @@ A model found it while reviewing the fix of LOSS-61, and wrote the fix and this 
 
 **A false loss.** Logs of the simulation showed 5 reports of a lost segment in 40 runs that lost none. A child whose parent's log arrived before its own first entry looked for its position in a segment of its own, and took a needless base. It now keeps awaiting that log until it has a segment. A repeat with more seeds had no such report, and `TestChildWithoutEntriesKeepsBaseOfParent` covers it.
 
-**What remains.** Only a restore finds changed bytes in a file, or the loss of one that precedes the latest base.
+## Changed bytes and older files
+
+That check reads no content and starts at the latest base, so the status stayed healthy after a bit flip, or the loss of an older file.
+
+**Fix.** Four times per retention, at a random phase, a leader runs the same check from the start of the retention, and then verifies the checksums of those bases and segments. Damage becomes a file in `damage/`. Each leader of the affected keys sees it in its hourly check, takes a new base, and reports it until the retention deletes it.
+
+| Question | Chosen | Rejected (by reasoning, not built) |
+|---|---|---|
+| Who reads a parent's files | The descendant with its first key | Every descendant: 64 readings after a surge. One node for the cluster: it does not scale |
+| How siblings and later leaders learn of it | A file in the archive | The log: it needs a cluster version, and reaches no sibling. Deleting the damaged file: one bad read would destroy a good one |
+| Where the check starts | At the retention's start or the last known gap | At the oldest file, which misses the loss of that file. A longer retention looks like such a loss, so a first base is accepted if it precedes the node's first sight of the setting |
+
+**Tests.** `TestArchiveStatusReportsChangedBytesAndEachDescendantGetsBase`, `TestStatusReportsDamageBeforeLatestBaseUntilItExpires` and `TestLongerRetentionIsNoDamage`.
+
+**Cost.** Each stored byte is read about four times, by one stream a node that yields to other work. That was not timed. Damage to an old file also clears the restorable time until the new base.
+
+**Limits.** With the default retention, changed bytes can go unnoticed for 42 h, and for longer if a node needs more than that for its shards. Files before a known gap are not read. The loss of a key's oldest base is missed if its next one precedes the leader's start.

@@ -505,7 +505,7 @@ type NodeArchiveStatus struct {
 	Shards []*NodeArchiveStatus_Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The age of their oldest restorable time, or of the archive if one has none.
 	LagSeconds float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	// The latest failure of the last few seconds.
+	// The latest failure of the last few seconds, or else damage to the files of those shards.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// Since the process or the archive started.
 	UploadedBytes uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`

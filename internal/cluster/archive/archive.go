@@ -4,6 +4,7 @@
 //	bases/TIME-SHARD-INDEX.base             one shard's state at a log index: its locks, decisions and pieces
 //	pieces/TIME-SHARD-INDEX.N.piece         its records
 //	log/SHARD/N/THROUGH-AFTER-TIME.segment  the entries (AFTER, THROUGH], of which the last has the hybrid time TIME
+//	damage/TIME-SHARD.json                  a lost or corrupt file that a leader has found
 //
 // Nothing lists the files, and no node coordinates the others. A name determines its content, so any replica may
 // upload any committed entries, and segments may overlap. A key's state at a time is its latest base

@@ -87,6 +87,14 @@ func (a *Archive) DeleteBase(ctx context.Context, base *Base) error {
 	return objectstore.DeleteObjects(ctx, a.Store, names)
 }
 
+func (a *Archive) readBase(ctx context.Context, name BaseName) (*Base, error) {
+	data, err := a.readChecksummed(ctx, name.String())
+	if err != nil {
+		return nil, err
+	}
+	return a.decodeBase(name, data)
+}
+
 func (a *Archive) decodeBase(name BaseName, data []byte) (*Base, error) {
 	base := &Base{}
 	err := json.Unmarshal(data, base)
@@ -125,10 +133,7 @@ func (a *Archive) SelectBases(
 	for names := range slices.Chunk(candidates, parallelBaseCount) {
 		bases, errs := make([]*Base, len(names)), make([]error, len(names))
 		_ = runtime.RunParallel(len(names), func(index int) error { // An error matters only if its base may be needed.
-			data, err := a.readChecksummed(ctx, names[index].String())
-			if errs[index] = err; err == nil {
-				bases[index], errs[index] = a.decodeBase(names[index], data)
-			}
+			bases[index], errs[index] = a.readBase(ctx, names[index])
 			return nil
 		})
 		for index, base := range bases {

@@ -60,7 +60,7 @@ func (a *Archive) DeleteExpired(ctx context.Context, runtime env.Runtime, horizo
 			return err
 		}
 	}
-	return a.deleteSegments(ctx, runtime, logHorizon)
+	return cmp.Or(a.deleteSegments(ctx, runtime, logHorizon), a.deleteDamage(ctx, logHorizon))
 }
 
 // deleteSegments continues after a shard's failure, which would otherwise keep the logs of all later shards.

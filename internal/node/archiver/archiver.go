@@ -119,9 +119,13 @@ type session struct {
 	shards map[ids.ShardID]*shardTask
 
 	// archive is nil unless the latest check has found this cluster's header. A volume that is not mounted has none.
-	archive                                    *archive.Archive
-	store                                      objectstore.Store
-	headerCheck, base, retention, lineageCheck schedule
+	archive                                           *archive.Archive
+	store                                             objectstore.Store
+	headerCheck, base, retention, lineageCheck, scrub schedule
+	// damageReports is replaced, never changed in place.
+	damageReports []*archive.Damage
+	// retentionSince is the cluster's time since which the node has known the current retention, or zero.
+	retentionSince ids.Timestamp
 	// cancelRevokedBase is nil unless a base holds a snapshot.
 	cancelRevokedBase func()
 	// finishFailedBase, if set, completes or deletes the last base. No other starts meanwhile.
@@ -154,9 +158,9 @@ type shardTask struct {
 	log       Log
 	wasLeader bool
 	// finishedBase is the last that this node has written.
-	finishedBase                 archive.BaseName
-	nextBaseTime, baseRetryDelay time.Duration
-	nextLineageCheckTime         time.Duration
+	finishedBase                        archive.BaseName
+	nextBaseTime, baseRetryDelay        time.Duration
+	nextLineageCheckTime, nextScrubTime time.Duration
 	// lostThrough is the uploader's, as a check of the lineage has found it.
 	lostThrough ids.Index
 	// uploader is a copy while a step runs.
@@ -214,6 +218,7 @@ func (a *Archiver) Tick() {
 		a.startBaseLocked(s)
 		a.startRetentionLocked(s)
 		a.startLineageCheckLocked(s)
+		a.startScrubLocked(s)
 	}
 }
 
@@ -236,7 +241,10 @@ func (a *Archiver) updateSessionLocked(config *pb.ArchiveConfig) *session {
 		a.session.ctx, a.session.cancel = context.WithCancel(objectstore.WithCallOptions(context.Background(), objectstore.CallOptions{FailsFast: true}))
 	}
 	if a.session.config.GetRetentionSeconds() != config.RetentionSeconds {
-		a.session.retention.nextTime = 0
+		a.session.retention.nextTime, a.session.retentionSince = 0, 0
+		for _, task := range a.session.shards {
+			task.nextScrubTime = 0
+		}
 	}
 	a.session.config = config
 	return a.session
@@ -436,6 +444,8 @@ func (a *Archiver) GetStatus() *pb.NodeArchiveStatus {
 		status.Error = a.session.stopError.Error()
 	} else if a.lastError != nil && (a.session.archive == nil || a.Runtime.Elapsed()-a.errorTime < errorLifetime) {
 		status.Error = a.lastError.Error()
+	} else {
+		status.Error = a.session.describeDamage()
 	}
 	for _, task := range a.session.listLeaders() {
 		shard, position := task.log.Shard, task.log.Position

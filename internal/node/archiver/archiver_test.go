@@ -195,3 +195,52 @@ func TestChildWithoutEntriesKeepsBaseOfParent(t *testing.T) {
 		require.Len(t, store.ListObjects("bases/"), 1)
 	})
 }
+
+func TestStatusReportsDamageBeforeLatestBaseUntilItExpires(t *testing.T) {
+	const retention = 20 * time.Minute
+	for _, directory := range []string{"bases/", "pieces/", "log/", "none/"} {
+		for _, fault := range []string{"deleted", "changed"} {
+			t.Run(directory+fault, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					store := &hookedStore{}
+					node := newFakeNode(t, store)
+					node.retentionSeconds, node.baseIntervalSeconds = uint32(retention.Seconds()), 60
+					node.appendEntries(1)
+					node.runFor(10 * time.Second)
+					node.appendEntries(500)
+					node.runFor(10 * time.Second)
+					olderFiles := store.ListObjects(directory)
+					node.runFor(2 * time.Minute)
+					for _, file := range olderFiles {
+						if require.NoError(t, store.Delete(t.Context(), file)); fault == "changed" {
+							require.NoError(t, objectstore.WriteObject(t.Context(), store, file, []byte("changed")))
+						}
+					}
+					node.runFor(retention/scrubsPerRetention + time.Minute)
+					if directory == "none/" {
+						require.Empty(t, node.GetStatus().Error)
+					} else {
+						require.Contains(t, node.GetStatus().Error, "may fail")
+						require.Len(t, store.ListObjects("damage/"), 1)
+					}
+					require.Greater(t, int64(node.getRestorableTime()), int64(node.Runtime.Now().Add(-time.Minute)))
+					node.runFor(2 * retention)
+					require.Empty(t, node.GetStatus().Error)
+				})
+			})
+		}
+	}
+}
+
+func TestLongerRetentionIsNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &hookedStore{}
+		node := newFakeNode(t, store)
+		node.retentionSeconds, node.baseIntervalSeconds = 60, 60
+		node.appendEntries(1)
+		node.runFor(5 * time.Minute)
+		node.retentionSeconds = 600
+		node.runFor(10 * time.Minute)
+		require.Empty(t, store.ListObjects("damage/"))
+	})
+}

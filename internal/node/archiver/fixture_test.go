@@ -67,6 +67,8 @@ func (emptySource) Scan(keys.Span, func(_, _ []byte) bool) error { return nil }
 // fakeNode leads one empty shard, and applies each entry at once.
 type fakeNode struct {
 	*Archiver
+	// These change only between ticks.
+	retentionSeconds, baseIntervalSeconds uint32
 
 	mutex          sync.Mutex
 	log            fakeLog
@@ -78,7 +80,7 @@ type fakeNode struct {
 
 // newFakeNode must run in a synctest bubble.
 func newFakeNode(t *testing.T, store objectstore.Store) *fakeNode {
-	node, runtime := &fakeNode{log: fakeLog{raft.NewMemoryStorage()}}, env.NewSystem()
+	node, runtime := &fakeNode{log: fakeLog{raft.NewMemoryStorage()}, retentionSeconds: 1e6, baseIntervalSeconds: 1e6}, env.NewSystem()
 	require.NoError(t, archive.Create(t.Context(), store, testClusterID, ids.ClusterVersion3))
 	node.Archiver = New(Options{
 		Runtime: runtime, Logger: slog.New(slog.DiscardHandler), Host: node, ClusterID: testClusterID, MemoryBytes: 1 << 30,
@@ -135,8 +137,8 @@ func (n *fakeNode) appendEntries(count int) {
 	}
 }
 
-func (*fakeNode) GetConfig() *pb.ArchiveConfig {
-	return &pb.ArchiveConfig{Id: 1 << 60, Location: "/memory", RetentionSeconds: 1e6, BaseIntervalSeconds: 1e6}
+func (n *fakeNode) GetConfig() *pb.ArchiveConfig {
+	return &pb.ArchiveConfig{Id: 1 << 60, Location: "/memory", RetentionSeconds: n.retentionSeconds, BaseIntervalSeconds: n.baseIntervalSeconds}
 }
 
 func (n *fakeNode) ReadClusterTime() (ids.Timestamp, bool) { return n.Runtime.Now(), true }

@@ -7,6 +7,7 @@ package piece
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -18,6 +19,7 @@ import (
 	"io/fs"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
@@ -152,15 +154,41 @@ func Read(ctx context.Context, store objectstore.Store, piece *Descriptor, visit
 }
 
 func readFile(ctx context.Context, store objectstore.Store, piece *Descriptor, visit func(block []byte, content *pb.LoadRequest) error) error {
+	input, err := openFile(ctx, store, piece)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	return readBlocks(input, piece, visit)
+}
+
+func openFile(ctx context.Context, store objectstore.Store, piece *Descriptor) (io.ReadCloser, error) {
 	input, err := store.Open(ctx, piece.File, 0)
-	if err == nil {
-		defer input.Close()
-		return readBlocks(input, piece, visit)
+	if err != nil && (errors.Is(err, fs.ErrNotExist) || !fs.ValidPath(piece.File)) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	if errors.Is(err, fs.ErrNotExist) || !fs.ValidPath(piece.File) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	return input, err
+}
+
+// VerifyDigest is Read without decoding any block.
+func VerifyDigest(ctx context.Context, store objectstore.Store, piece *Descriptor, yielder *env.Yielder) error {
+	input, err := openFile(ctx, store, piece)
+	if err != nil {
+		return err
 	}
-	return err
+	defer input.Close()
+	checker, buffer := NewChecker(piece), make([]byte, yieldIntervalBytes)
+	for err == nil {
+		var count int
+		count, err = input.Read(buffer)
+		checker.digest.Write(buffer[:count])
+		checker.ByteCount, err = checker.ByteCount+count, cmp.Or(ctx.Err(), err)
+		yielder.Yield()
+	}
+	if !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read %s: %w", piece.File, err)
+	}
+	return checker.compareDigest(piece)
 }
 
 func readBlocks(source io.Reader, piece *Descriptor, visit func(block []byte, content *pb.LoadRequest) error) error {
@@ -182,9 +210,12 @@ func readBlocks(source io.Reader, piece *Descriptor, visit func(block []byte, co
 			return err
 		}
 	}
-	if checker.GetDigest() != piece.SHA256 {
-		return fmt.Errorf("%w: %s: checksum mismatch (read %d of %d bytes)",
-			ErrCorrupt, piece.File, checker.ByteCount, piece.ByteCount)
+	return checker.compareDigest(piece)
+}
+
+func (c *Checker) compareDigest(piece *Descriptor) error {
+	if c.GetDigest() != piece.SHA256 {
+		return fmt.Errorf("%w: %s: checksum mismatch (read %d of %d bytes)", ErrCorrupt, piece.File, c.ByteCount, piece.ByteCount)
 	}
 	return nil
 }
