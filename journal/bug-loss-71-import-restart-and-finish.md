@@ -6,6 +6,8 @@
 
 **Fix.** `--restart` empties the checkpoint first. Once the root's deletion is sent, only a recovery fails a run without a checkpoint. If that deletion's outcome is unknown, the run succeeds with a notice and keeps the other marks, so the worst case is that the next import of this input only compares.
 
-**Not fixable this way.** A kill between that deletion and the exit looks like a finished import. Keeping a finished root for some minutes would make a deliberate second import write nothing. A checkpoint resolves it.
+**A kill during the cleanup.** After the root, the command deletes all other marks, which takes up to 10 s, and a kill in that time looked like a finished import. A cleanup mark now precedes the root's deletion, and is deleted last. A run that finds it without a root only compares. That costs three more small requests. `TestRepeatOfImportKilledInItsCleanupUndoesNoDelete` shows it.
+
+**What no fix can cover.** The manual promises that an import after a finished one writes its keys again. So the command has some last action that changes what the next run does, and a kill between that action and its exit leaves exactly the state of a success. That holds for a checkpoint's deletion too. The window is now one commit and a listing of routes. Keeping a finished root for some minutes would close it, but a deliberate second import would then write nothing.
 
 **Tests.** `TestRestartAbandonsImportOfCheckpoint`, `TestImportSucceedsOnceItsRootMayBeDeleted`.

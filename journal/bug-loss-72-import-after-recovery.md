@@ -10,6 +10,8 @@
 
 **Cost.** Two more small writes for each range, and one more level of marks if a shard is divided at quantiles. After a recovery, one read for each earlier epoch and shard.
 
-**Limit.** The evidence is missed if recoveries lose the mark at the last key, and every other was lost or is no longer at a shard's first key after a merge.
+**Splits and merges.** They change the keys at which a later run looks, so it missed the evidence if recoveries had also lost both ends of the input. The 64 keys with the lowest hashes now have epoch marks too. They depend only on the input, unlike its quantiles, which depend on how it was spooled. That costs a hash for each line and 128 small writes. `TestRepeatedImportUndoesNoWriteAfterSplitsAndRecoveryOfBothEnds` shows it.
+
+**Limit.** If the surviving shards hold a share p of the keys, and their own marks are hidden or lost as above, the evidence is missed with probability (1-p)^64: 0.1% for a tenth, and 53% for a hundredth. A mark that every child of a split inherits would be exact, but needs a new kind of replicated state, and was not built.
 
 **Test.** `TestRepeatedImportUndoesNoWriteAfterRecovery`.

@@ -138,18 +138,46 @@ func (r *importRun) finishImport(ctx context.Context, checkpoint *checkpointFile
 	return r.deleteImport(ctx, checkpoint)
 }
 
+// getCleanupMarkName names the mark that exists from before the root's deletion until the command is about to exit.
+func (r *importRun) getCleanupMarkName() markName {
+	id := sha256.Sum256(fmt.Appendf(nil, "%x cleanup", r.root.id))
+	return markName{start: r.root.start, id: id[:markIDBytes], parentGeneration: r.root.generation}
+}
+
+// checkEarlierCleanup returns errImportFinished if an earlier run has deleted its root, but has not ended. A restart abandons that run.
+func (r *importRun) checkEarlierCleanup(ctx context.Context) error {
+	mark, err := readMark(ctx, r.store, r.getCleanupMarkName())
+	switch {
+	case errors.Is(err, errImportFinished):
+		return nil
+	case err != nil:
+		return explainFirstMarkError(err)
+	case r.options.Restart:
+		return deleteMark(ctx, r.store, mark.markName)
+	}
+	return r.checkUnfinished(ctx)
+}
+
 // deleteImport finishes an import whose keys have all been handled. Without a checkpoint, the repeat of a failed command
-// would be a new import once the root is gone, and undo later writes. So after that may be so, only a recovery fails the run.
+// would be a new import once the cleanup mark is gone, and undo later writes. So after that may be so, only a recovery fails the run.
 func (r *importRun) deleteImport(ctx context.Context, checkpoint *checkpointFile) error {
 	cleanupContext, cancel := withCancelGracePeriod(ctx)
 	defer cancel()
-	err := deleteMark(ctx, r.store, r.root)
+	cleanupMark, err := createMark(ctx, r.store, r.getCleanupMarkName())
+	if err != nil {
+		return err
+	}
+	if r.root.generation != 0 {
+		err = deleteMark(ctx, r.store, r.root)
+	}
+	if err == nil {
+		deleteDescendants(cleanupContext, r.store, r.childMarks)
+		err = deleteMark(cleanupContext, r.store, cleanupMark.markName)
+	}
 	if _, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown && checkpoint.file == nil {
 		r.options.Notify("the import has finished, but the cluster may not have recorded that; to write the same input again, pass --restart")
 	} else if err != nil {
 		return err
-	} else {
-		deleteDescendants(cleanupContext, r.store, r.childMarks)
 	}
 	if err := r.recovery.checkRoutes(cleanupContext); errors.Is(err, ErrShardRecovered) || checkpoint.file != nil && ctx.Err() == nil {
 		return err
@@ -187,6 +215,9 @@ func (r *importRun) openRoot(ctx context.Context, checkpoint *checkpointFile) er
 		if err := r.recovery.checkRoutes(ctx); err != nil {
 			return err
 		}
+	}
+	if err := r.checkEarlierCleanup(ctx); err != nil {
+		return err
 	}
 	root, err := createMark(ctx, r.store, r.root)
 	if err == nil && r.options.Restart {

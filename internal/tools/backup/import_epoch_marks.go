@@ -14,6 +14,7 @@ import (
 // So beside each mark, and at the input's last key, an import creates an epoch mark, whose existence is all its content.
 // Its ID depends only on the input and on the recovery epoch in which the import began. A later run finds
 // one at the input's first key of each shard that the import has written, unless a recovery has lost that too.
+// Splits and merges change those keys, so the input's sample keys have one as well.
 
 func (r *importRun) getEpochMarkName(key []byte, epoch uint64) markName {
 	id := sha256.Sum256(fmt.Appendf(nil, "%x epoch %d", r.root.id, epoch))
@@ -55,7 +56,7 @@ func (r *importRun) findStartEpoch(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelMarkCount)
-	for _, key := range slices.Concat(markKeys, [][]byte{r.input.GetLastKey()}) {
+	for _, key := range slices.Concat(markKeys, r.input.ListSampleKeys(), [][]byte{r.input.GetLastKey()}) {
 		for epoch := range currentEpoch {
 			group.Go(func() error {
 				isFound, err := r.findEpochMark(ctx, key, epoch)

@@ -14,11 +14,12 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-// killedStore models a SIGKILL after the first deletion of a mark, which is the root's: no later request reaches the cluster.
+// killedStore models a SIGKILL after the first deletion of a mark at which at most maxMarkCount remain: no later request reaches the cluster.
 type killedStore struct {
 	*fakeCluster
-	cancel   context.CancelFunc
-	isKilled atomic.Bool
+	cancel       context.CancelFunc
+	isKilled     atomic.Bool
+	maxMarkCount int
 }
 
 func (s *killedStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
@@ -27,7 +28,7 @@ func (s *killedStore) Submit(request *pb.Request, timeout time.Duration, done fu
 		return
 	}
 	s.fakeCluster.Submit(request, timeout, func(response *pb.Response) {
-		if request.Load.GetMark().GetAction() == pb.LoadMarkRequest_ACTION_DELETE {
+		if request.Load.GetMark().GetAction() == pb.LoadMarkRequest_ACTION_DELETE && len(s.marks) <= s.maxMarkCount {
 			s.isKilled.Store(true)
 			s.cancel()
 		}

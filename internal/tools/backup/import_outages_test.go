@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -190,4 +191,47 @@ func TestResumedImportNeedsNoFullShardWithoutItsKeys(t *testing.T) {
 
 	_, err = importText(t.Context(), store, firstLine, ImportOptions{})
 	require.ErrorContains(t, err, `the shard of keys`)
+}
+
+func TestRepeatOfImportKilledInItsCleanupUndoesNoDelete(t *testing.T) {
+	input := formatLine("hold", "cart") + formatLine("seat", "free")
+	for _, maxMarkCount := range []int{1, 2, math.MaxInt} {
+		for _, isDeleted := range []bool{false, true} {
+			cluster := newFakeCluster("m")
+			ctx, cancel := context.WithCancel(t.Context())
+			_, err := importText(ctx, &killedStore{fakeCluster: cluster, cancel: cancel, maxMarkCount: maxMarkCount}, input, ImportOptions{})
+			require.Error(t, err)
+			if isDeleted {
+				cluster.deleteKey("hold")
+			}
+			omissions, err := importText(t.Context(), cluster, input, ImportOptions{})
+			require.NoError(t, err)
+			require.Equal(t, isDeleted, omissions.MissingCount == 1)
+			require.Equal(t, isDeleted, cluster.getValues()["hold"] == "")
+
+			cluster.deleteKey("hold")
+			_, err = importText(t.Context(), cluster, input, ImportOptions{Restart: isDeleted})
+			require.NoError(t, err)
+			require.Len(t, cluster.records, 2)
+		}
+	}
+}
+
+// The shard that survives has split off since the import, so its first key has no mark.
+func TestRepeatedImportUndoesNoWriteAfterSplitsAndRecoveryOfBothEnds(t *testing.T) {
+	store, input := newRecoverableStore(), ""
+	for index := range 1000 {
+		input += formatLine(fmt.Sprintf("%03d", index), "free")
+	}
+	_, err := importText(t.Context(), rejectingStore{store, pb.LoadMarkRequest_ACTION_DELETE}, input, ImportOptions{})
+	require.Error(t, err)
+	store.split("400")
+	store.split("500")
+	store.listedStarts = []string{"", "400", "500"}
+	store.deleteKey("450")
+	store.recoverEmpty("000")
+	store.recoverEmpty("999")
+	_, err = importText(t.Context(), store, input, ImportOptions{})
+	require.ErrorIs(t, err, ErrShardRecovered)
+	require.NotContains(t, store.records, "450")
 }

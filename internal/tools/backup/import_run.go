@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -80,6 +81,9 @@ func (r *importRun) loadInput(ctx context.Context) (err error) {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	for _, key := range selectKeysBetween(slices.SortedFunc(slices.Values(r.input.ListSampleKeys()), bytes.Compare), r.root.start, r.input.GetLastKey()) {
+		group.Go(func() error { return r.createEpochMark(ctx, key) })
+	}
 	r.startRange(ctx, group, r.root, nil)
 	return group.Wait()
 }

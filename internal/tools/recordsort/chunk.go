@@ -42,6 +42,7 @@ type chunk struct {
 	// firstKey and lastKey alias entries.
 	firstKey, lastKey []byte
 	isAscending       bool
+	sample            keySample
 
 	// These describe the text.
 	byteCount int
@@ -68,6 +69,7 @@ func parseLines(text, buffer []byte) *chunk {
 		if c.lastKey = getEntryKey(c.entries[offset:]); c.recordCount == 0 {
 			c.firstKey = c.lastKey
 		}
+		c.sample.addKey(record.Key)
 		c.recordCount++
 	}
 	return c

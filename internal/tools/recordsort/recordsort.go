@@ -50,7 +50,8 @@ type Input struct {
 	ByteCount int64
 
 	// runs are in input order, and none is empty.
-	runs []*run
+	runs   []*run
+	sample keySample
 }
 
 // Sort reads all of source, which may be compressed with gzip. A file must stay open until the Input is closed.
@@ -91,6 +92,9 @@ func (in *Input) addChunks(ctx context.Context, text io.Reader, file io.ReaderAt
 			entryBuffers.Put(&next.entries)
 		} else {
 			spooler.addChunk(next)
+		}
+		for _, sampled := range next.sample {
+			in.sample.addKey(sampled.key)
 		}
 		digest.Write(next.digest[:])
 		in.RecordCount += int64(next.recordCount)
