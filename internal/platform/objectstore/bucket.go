@@ -19,12 +19,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// A stream holds parallelPartCount parts in memory. S3 allows 10,000 parts, and so objects of 156 GiB.
-const (
-	partBytes         = 16 << 20
-	parallelPartCount = 2
-)
-
 // maxReopenCount bounds the consecutive requests for an object that end before their first byte.
 const maxReopenCount = 10
 
@@ -145,7 +139,10 @@ func (b *bucket) Put(ctx context.Context, name string, content io.Reader, byteCo
 func (b *bucket) putObject(ctx context.Context, name string, content io.Reader, byteCount int64, options minio.PutObjectOptions) error {
 	ctx, finish := b.startCall(ctx)
 	defer finish()
-	options.PartSize, options.NumThreads, options.ConcurrentStreamParts = partBytes, parallelPartCount, byteCount < 0
+	if byteCount < 0 {
+		return b.wrapError(ctx, "write", name, b.putStream(ctx, b.prefix+name, content, getPartBytes))
+	}
+	options.PartSize, options.NumThreads = uint64(max(minPartBytes, byteCount/maxPartCount+1)), parallelPartCount
 	options.SendContentMd5 = true // Object Lock requires a checksum.
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, byteCount, options)
 	return b.wrapError(ctx, "write", name, err)

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"cmp"
+	"crypto/x509"
 	"fmt"
 	"math"
 	"net/http"
@@ -41,30 +42,64 @@ func newClient() (*minio.Client, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("%w: AWS_ENDPOINT_URL must be http://HOST[:PORT] or https://HOST[:PORT]", ErrInvalidLocation)
 	}
-	transport, _ := minio.DefaultTransport(true) // cannot fail
-	client, err := newClientWithTransport(endpoint, transport)
+	selected, err := readProfile(cmp.Or(os.Getenv("AWS_PROFILE"), "default"))
 	if err != nil {
-		return nil, fmt.Errorf("%w: AWS_ENDPOINT_URL: %w", ErrInvalidLocation, err)
+		return nil, fmt.Errorf("%w: %w", ErrInvalidLocation, err)
+	}
+	transport, _ := minio.DefaultTransport(true) // cannot fail
+	if path := cmp.Or(os.Getenv("AWS_CA_BUNDLE"), selected.settings["ca_bundle"]); path != "" {
+		if transport.TLSClientConfig.RootCAs, err = addCABundle(path); err != nil {
+			return nil, fmt.Errorf("%w: AWS_CA_BUNDLE or ca_bundle: %w", ErrInvalidLocation, err)
+		}
+	}
+	client, err := newClientWithTransport(endpoint, selected, transport)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidLocation, err)
 	}
 	// The library replaces any of Amazon's hosts by the dual-stack one, which a firewall or a private zone may not cover.
 	client.SetS3EnableDualstack(endpointText == "" || strings.Contains(endpoint.Host, ".dualstack."))
 	return client, nil
 }
 
-func newClientWithTransport(endpoint *url.URL, transport http.RoundTripper) (*minio.Client, error) {
-	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.New(newCredentialChain(transport)), Secure: endpoint.Scheme == "https", Transport: callTransport{transport},
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+// addCABundle returns the system's roots, which include SSL_CERT_FILE, with those at path.
+func addCABundle(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := x509.SystemCertPool()
+	if err != nil {
+		pool = x509.NewCertPool()
+	}
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return pool, nil
+}
+
+func newClientWithTransport(endpoint *url.URL, selected profile, transport http.RoundTripper) (*minio.Client, error) {
+	chain, err := newCredentialChain(selected, transport)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(chain), Secure: endpoint.Scheme == "https", Transport: callTransport{transport},
+		Region: selected.getRegion(),
 		// The transport ends the retries.
 		MaxRetries: math.MaxInt32,
 	})
+	if err != nil {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %w", err)
+	}
+	return client, nil
 }
 
 // credentialChain replaces the library's chain, which answers any failure with anonymous requests. The library serializes its calls.
 type credentialChain struct {
-	// role may be nil.
-	file, role credentials.Provider
-	// needsRole is set if the environment names a role, or one has supplied credentials.
+	// keys are tried before role, which may be nil.
+	keys []credentials.Provider
+	role credentials.Provider
+	// needsRole is set if the environment or the profile names a role, or one has supplied credentials.
 	needsRole bool
 
 	roleValue     credentials.Value
@@ -73,14 +108,22 @@ type credentialChain struct {
 	current       credentials.Provider
 }
 
-func newCredentialChain(transport http.RoundTripper) *credentialChain {
-	chain := &credentialChain{file: &credentials.FileAWSCredentials{}}
+func newCredentialChain(selected profile, transport http.RoundTripper) (_ *credentialChain, err error) {
+	chain := &credentialChain{keys: []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}}
+	options := roleOptions{client: &http.Client{Transport: transport, Timeout: stallTimeout}, region: selected.getRegion()}
 	chain.needsRole = cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"),
 		os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI")) != ""
 	if chain.needsRole || os.Getenv("AWS_EC2_METADATA_DISABLED") != "true" {
-		chain.role = &credentials.IAM{Client: &http.Client{Transport: transport, Timeout: stallTimeout}}
+		options.machineRole = &credentials.IAM{Client: options.client, Region: options.region}
 	}
-	return chain
+	// Keys in the environment replace the profile, unless it names them as its source. Its own keys are at most a source.
+	environment, _ := (&credentials.EnvAWS{}).RetrieveWithCredContext(nil) // cannot fail
+	if chain.role = options.machineRole; selected.settings["role_arn"] != "" &&
+		(environment.AccessKeyID == "" || selected.settings["credential_source"] == "Environment") {
+		chain.keys, chain.needsRole = nil, true
+		chain.role, err = selected.newRoleProvider(options, nil)
+	}
+	return chain, err
 }
 
 func (c *credentialChain) Retrieve() (credentials.Value, error) {
@@ -90,7 +133,7 @@ func (c *credentialChain) Retrieve() (credentials.Value, error) {
 func (c *credentialChain) IsExpired() bool { return c.current == nil || c.current.IsExpired() }
 
 func (c *credentialChain) RetrieveWithCredContext(credContext *credentials.CredContext) (value credentials.Value, _ error) {
-	for _, c.current = range []credentials.Provider{&credentials.EnvAWS{}, c.file} {
+	for _, c.current = range c.keys {
 		if value, _ = c.current.RetrieveWithCredContext(credContext); value.AccessKeyID != "" {
 			return value, nil
 		}

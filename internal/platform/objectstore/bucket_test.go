@@ -10,9 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"os"
 	"path"
-	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -21,8 +19,6 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
-
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -38,7 +34,7 @@ func runWithBucket(t *testing.T, test func(t *testing.T, openBucket func(transpo
 	}
 	synctest.Test(t, func(t *testing.T) {
 		test(t, func(transport transportFunc) *bucket {
-			client, err := newClientWithTransport(&url.URL{Scheme: "https", Host: "s3.test"}, transport)
+			client, err := newClientWithTransport(&url.URL{Scheme: "https", Host: "s3.test"}, profile{}, transport)
 			require.NoError(t, err)
 			return &bucket{client: client, name: "bucket"}
 		})
@@ -247,7 +243,7 @@ func TestFailedRefreshKeepsCredentialsOfRoleUntilTheyExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expected := credentials.Value{AccessKeyID: "role", Expiration: time.Now().Add(time.Hour)}
 		role := &fakeProvider{value: expected}
-		chain := &credentialChain{file: &fakeProvider{}, role: role}
+		chain := &credentialChain{keys: []credentials.Provider{&fakeProvider{}}, role: role}
 		for range 3 {
 			actual, err := chain.Retrieve()
 			require.NoError(t, err)
@@ -258,29 +254,4 @@ func TestFailedRefreshKeepsCredentialsOfRoleUntilTheyExpire(t *testing.T) {
 		_, err := chain.Retrieve()
 		require.ErrorIs(t, err, role.err)
 	})
-}
-
-func TestKnownBugRoleOfProfileIsIgnored(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "")
-	t.Setenv("AWS_ACCESS_KEY", "")
-	file := filepath.Join(t.TempDir(), "credentials")
-	require.NoError(t, os.WriteFile(file, []byte("[backup]\nrole_arn = arn:aws:iam::1:role/backup\ncredential_source = Ec2InstanceMetadata\n"), 0o600))
-	chain := &credentialChain{
-		file: &credentials.FileAWSCredentials{Filename: file, Profile: "backup"}, role: &fakeProvider{value: credentials.Value{AccessKeyID: "machine"}},
-	}
-	value, err := chain.Retrieve()
-	knownbugs.ExpectFailure(t, "TOOL-28", err == nil && value.AccessKeyID == "machine", fmt.Sprintf("requests use the key %q", value.AccessKeyID))
-}
-
-// A stream has the same limit, but reaches it only after it has sent all parts.
-func TestKnownBugPieceAbove156GiBIsRefused(t *testing.T) {
-	var err error
-	runWithBucket(t, func(t *testing.T, openBucket func(transportFunc) *bucket) {
-		store := openBucket(func(*http.Request) (*http.Response, error) {
-			return newErrorResponse(http.StatusForbidden, "AccessDenied"), nil
-		})
-		require.ErrorContains(t, store.Put(t.Context(), "piece", iotest.ErrReader(io.EOF), 156<<30), "Access Denied")
-		err = store.Put(t.Context(), "piece", iotest.ErrReader(io.EOF), 157<<30)
-	})
-	knownbugs.ExpectFailure(t, "TOOL-28", !strings.Contains(fmt.Sprint(err), "Access Denied"), fmt.Sprintf("no request is sent: %v", err))
 }
