@@ -107,3 +107,18 @@ func TestCutoverDoesNotWaitForFollowerThatAppliesNothing(t *testing.T) {
 		s.requireWritePause(maxWritePause)
 	}, withBulkTables)
 }
+
+// At the follower's rate, the large put takes over 5 s.
+func TestLargePutDoesNotStopWritesWhileCutoverAwaitsFollower(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.delayFlushes(s.other, 900*time.Millisecond)()
+		stop := s.startBulkWrites(s.leader)
+		s.RunFor(3 * time.Second)
+		stop()
+		s.Split(splitKey, pb.Cut_CUT_LINK)
+		s.RunFor(2 * time.Second)
+		s.executeThrough(s.leader, NewPut("large#", strings.Repeat("x", 1<<20)))
+		s.Zero(s.failpointCounts[s.leader]["cutover.record.before"])
+		s.requireWritesWithin(promisedWritePause)
+	}, withBulkTables)
+}

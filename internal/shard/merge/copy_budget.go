@@ -14,6 +14,8 @@ const (
 	MaxCopyBytes = 8 << 20
 	// maxCopyDuration bounds the copies of all of a node's merges at the disk's full bandwidth, of which the log can take half.
 	maxCopyDuration = 400 * time.Millisecond
+	// A merge that has had its turn for extensionDelay may copy twice as much. Under steady writes, one flush can take longer than maxCopyDuration.
+	extensionDelay = 2 * time.Second
 	// A parent counts for parentTimeout after its last update, which covers the copy after it has frozen.
 	parentTimeout = 2 * time.Second
 )
@@ -26,35 +28,49 @@ type CopyBudget struct {
 }
 
 type parentCopy struct {
-	mergeID    uint64
-	byteCount  int64
-	updateTime time.Duration
+	mergeID   uint64
+	byteCount int64
+	// waitTime is the last at which the merge began, or had no turn.
+	updateTime, waitTime time.Duration
 }
 
-// UpdateLimit records that parent has byteCount in memory, and returns how much its child may copy. It returns
-// zero while earlier merges use up the budget. bytesPerSecond is zero unless the disk has been the limit.
-func (b *CopyBudget) UpdateLimit(parent ids.ShardID, mergeID uint64, byteCount int64, bytesPerSecond float64, now time.Duration) int64 {
+// UpdateLimit records that parent has byteCount in memory. It returns how much its child may copy, and above which size it should
+// flush. Both are zero while earlier merges use up the budget. bytesPerSecond is zero unless the disk has been the limit.
+func (b *CopyBudget) UpdateLimit(parent ids.ShardID, mergeID uint64, byteCount int64, bytesPerSecond float64, now time.Duration) (limit, flushBytes int64) {
 	if bytesPerSecond == 0 {
-		return MaxCopyBytes
+		return MaxCopyBytes, MaxCopyBytes / 2
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.parents == nil {
 		b.parents = make(map[ids.ShardID]parentCopy)
 	}
-	b.parents[parent] = parentCopy{mergeID, byteCount, now}
-	freeBytes := max(int64(bytesPerSecond*maxCopyDuration.Seconds()), 2*MinCopyBytes)
+	totalBytes := max(int64(bytesPerSecond*maxCopyDuration.Seconds()), 2*MinCopyBytes)
+	freeBytes, siblingBytes := totalBytes, int64(MaxCopyBytes)
 	for id, other := range b.parents {
 		if now-other.updateTime > parentTimeout {
 			delete(b.parents, id)
 		} else if other.mergeID < mergeID {
 			freeBytes -= other.byteCount
+		} else if other.mergeID == mergeID && id != parent {
+			siblingBytes = other.byteCount
 		}
 	}
-	if freeBytes < 2*MinCopyBytes {
-		return 0
+	hasTurn, waitTime := freeBytes >= 2*MinCopyBytes, now
+	if previous := b.parents[parent]; hasTurn && previous.mergeID == mergeID {
+		waitTime = previous.waitTime
 	}
-	return min(freeBytes/2, MaxCopyBytes)
+	if b.parents[parent] = (parentCopy{mergeID, byteCount, now, waitTime}); !hasTurn {
+		return 0, 0
+	}
+	// All nodes must be within their limits at once, so a flush starts early.
+	flushBytes = min(freeBytes/2, MaxCopyBytes) / 2
+	limit = freeBytes / 2
+	if now-waitTime >= extensionDelay { // A parent may then also use what its sibling leaves.
+		freeBytes += totalBytes
+		limit = max(freeBytes/2, freeBytes-siblingBytes)
+	}
+	return min(limit, MaxCopyBytes), flushBytes
 }
 
 // Remove follows the creation of parent's child.

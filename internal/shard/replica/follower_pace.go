@@ -31,7 +31,8 @@ func (f *followers) updatePace() {
 	}
 	// Without a responsive majority, the last limit stays.
 	if majorityRate > 0 {
-		l.writes.SetFollowerLimit(min(majorityRate, awaitedRate))
+		l.writes.SetFollowerLimit(majorityRate)
+		l.writes.SetCutoverLimit(awaitedRate)
 	}
 }
 

@@ -84,13 +84,13 @@ func (s *splitReporter) flushForMerge() (backlogBytes int64) {
 	r := s.replica
 	store, record := r.applied.store, r.applied.Split
 	byteCount := store.MemoryBytes()
-	limit := r.shared.mergeCopies.UpdateLimit(r.shardID, record.Id, byteCount, r.shared.Host.GetResourceSignals().DiskBytesPerSecond, r.shared.Runtime.Elapsed())
+	limit, flushBytes := r.shared.mergeCopies.UpdateLimit(r.shardID, record.Id, byteCount, r.shared.Host.GetResourceSignals().DiskBytesPerSecond, r.shared.Runtime.Elapsed())
 	hasEarlyRows := store.DurableIndex() < ids.Index(record.BeginIndex)
 	switch {
 	case byteCount <= merge.MinCopyBytes:
 		return 0
 	case limit == 0: // A flush would only delay those of the earlier merges.
-	case byteCount > limit/2: // All nodes must be within their limits at once, so a flush starts early.
+	case byteCount > flushBytes:
 		r.FlushThrough(r.applied.Entry.Index)
 	case hasEarlyRows:
 		r.FlushThrough(ids.Index(record.BeginIndex))

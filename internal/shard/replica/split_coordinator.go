@@ -24,6 +24,7 @@ const (
 	// A lagging member that neither applies nor flushes for stalledMemberTimeout has failed, and is not awaited.
 	stalledMemberTimeout = 10 * time.Second
 	// A split aborts if, after catchUpTrialDuration of slowed writes, a member needs over maxCatchUpDuration more.
+	// Large writes can exceed that pace and keep the estimate constant, so it also aborts after twice that time.
 	catchUpTrialDuration = 15 * time.Second
 	maxCatchUpDuration   = 3 * time.Minute
 )
@@ -302,7 +303,7 @@ func (c *splitCoordinator) describeSlowCatchUp() string {
 	l := c.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		if start, isAwaited := c.catchUpStarts[member.ReplicaID()]; isAwaited && l.now-start >= catchUpTrialDuration &&
-			l.followers.get(member.ReplicaID()).pace.EstimateCatchUpSeconds() > maxCatchUpDuration.Seconds() {
+			(l.followers.get(member.ReplicaID()).pace.EstimateCatchUpSeconds() > maxCatchUpDuration.Seconds() || l.now-start > 2*maxCatchUpDuration) {
 			return fmt.Sprintf("the replica on node %d needs over %v to apply its log; move it to a faster node, or split under less load",
 				member.NodeId, maxCatchUpDuration)
 		}

@@ -26,13 +26,18 @@ type entryPacer struct {
 	entryTime time.Duration // of the last entry
 	pacedRate float64       // the bytes per second from which pacedTime follows
 	pressure  float64
-	// followerLimit is in bytes per second. Zero means none.
-	followerLimit float64
+	// These are in bytes per second. Zero means none.
+	followerLimit, cutoverLimit float64
 }
 
 // SetFollowerLimit paces entries at bytesPerSecond, which may be infinite.
 func (p *Pipeline[C]) SetFollowerLimit(bytesPerSecond float64) {
 	p.pacer.followerLimit = bytesPerSecond
+}
+
+// SetCutoverLimit is SetFollowerLimit for a follower that no majority needs. An entry then delays the next by at most maxEntryDelay.
+func (p *Pipeline[C]) SetCutoverLimit(bytesPerSecond float64) {
+	p.pacer.cutoverLimit = bytesPerSecond
 }
 
 func getPressureRate(pressure float64) float64 {
@@ -45,7 +50,7 @@ func (p *entryPacer) getBytesPerSecond() float64 {
 }
 
 func (p *entryPacer) getLimit() float64 {
-	return min(cmp.Or(p.followerLimit, unpacedBytesPerSecond), unpacedBytesPerSecond)
+	return min(cmp.Or(p.followerLimit, unpacedBytesPerSecond), cmp.Or(p.cutoverLimit, unpacedBytesPerSecond), unpacedBytesPerSecond)
 }
 
 // setPressure rescales the running delay, which must end with a brief peak that set it.
