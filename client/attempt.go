@@ -96,12 +96,9 @@ func (d *dispatcher) updateWriteID(call *call, inDoubt bool, now time.Duration) 
 // assignSequence uses a client ID for each shard. With one watermark for all, a write that waits
 // for one shard would make the others keep every later result. A write keeps its ID if its route changes.
 func (d *dispatcher) assignSequence(call *call) {
-	key, id := call.getWindowKey(), &call.writeID
-	if call.window = d.windows[key]; call.window == nil {
-		call.window = &retry.Window{}
-		d.windows[key] = call.window
-	}
-	id.ClientHigh, id.ClientLow, id.Sequence = d.idHigh, d.idLow+key, call.window.BeginWrite()
+	window, offset := d.selectWindow(call.getWindowKey())
+	id := &call.writeID
+	call.window, id.ClientHigh, id.ClientLow, id.Sequence = window, d.idHigh, d.idLow+offset, window.BeginWrite()
 }
 
 // restartConflictedWrite reports whether result, which would end the call, is a conflict without its value.
@@ -110,9 +107,9 @@ func (c *call) restartConflictedWrite(result *pb.Response) bool {
 	if !result.Failure.GetConflictValueLost() || c.window == nil {
 		return false
 	}
-	c.window.FinishWrite(c.writeID.Sequence)
+	c.finishSequence(nil)
 	c.forgetAttempts() // A late rejection of one must not end the doubt about the new sequence.
-	c.window, c.retry = nil, retry.State{IsWrite: true, IsBulk: c.retry.IsBulk}
+	c.retry = retry.State{IsWrite: true, IsBulk: c.retry.IsBulk}
 	return true
 }
 
@@ -155,6 +152,9 @@ func (d *dispatcher) endAttempt(call *call, response *pb.Response, now time.Dura
 	if decision.Result != nil && !d.clock.renewWriteDeadline(call, decision.Result, now) && !call.restartConflictedWrite(decision.Result) {
 		d.finishCall(call, decision.Result)
 		return
+	}
+	if response.Failure.GetLockTimeout() && !call.retry.IsInDoubt() {
+		call.finishSequence(nil)
 	}
 	if d.config.NaiveRetries {
 		decision.Delay, d.budget = 0, retry.Budget{}

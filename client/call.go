@@ -33,7 +33,7 @@ type call struct {
 	// otherShards is as of the call's start.
 	otherShards uint64
 	// window assigned the sequence of writeID. It is nil if the next attempt needs a new sequence.
-	window *retry.Window
+	window *writeWindow
 	// writeDeadline is the deadline of the next attempt's writeID, or zero before the first.
 	writeDeadline ids.Timestamp
 
@@ -184,9 +184,7 @@ func (d *dispatcher) finishCall(call *call, result *pb.Response) {
 	if call.limit != nil {
 		d.releaseRoom(call, nil, readClock())
 	}
-	if call.window != nil {
-		call.window.FinishWrite(call.writeID.Sequence)
-	}
+	call.finishSequence(result)
 	if call.isInternal() {
 		now := readClock()
 		d.selector.EndRouteQuery(now)

@@ -37,7 +37,7 @@ type dispatcher struct {
 	schedule      schedule      // every unfinished call
 	waiting       waitQueues
 	pendingBytes  int
-	windows       map[uint64]*retry.Window
+	windows       map[uint64]*writeWindow
 	budget        retry.Budget
 	limits        retry.InFlightLimits
 	clock         clusterClock
@@ -51,7 +51,7 @@ func newDispatcher(config Config, dialer *dialer) *dispatcher {
 	var id [16]byte
 	rand.Read(id[:])
 	d := &dispatcher{
-		config: config, dialer: dialer, windows: map[uint64]*retry.Window{}, clock: clusterClock{wallEpoch: readWallEpoch()},
+		config: config, dialer: dialer, windows: map[uint64]*writeWindow{}, clock: clusterClock{wallEpoch: readWallEpoch()},
 		idHigh: binary.BigEndian.Uint64(id[:8]), idLow: binary.BigEndian.Uint64(id[8:]),
 	}
 	d.lifetime, d.cancel = context.WithCancel(context.Background())

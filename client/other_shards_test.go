@@ -1,13 +1,11 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestWaitingTransactionsHoldNeitherFlowNorWatermarkOfOthers(t *testing.T) {
@@ -44,25 +42,44 @@ func TestWaitingTransactionsHoldNeitherFlowNorWatermarkOfOthers(t *testing.T) {
 }
 
 // The node holds a write to a locked key, which waits for the lock's home in another shard.
-func TestKnownBugWriteToLockedKeyHoldsWatermark(t *testing.T) {
+func TestWriteToLockedKeyHoldsFewResults(t *testing.T) {
+	const valueBytes = 30 << 10
 	writeIDs := make(chan *pb.WriteID, 1)
 	c := startMock(t, func(e exchange) *pb.Response {
-		select {
-		case writeIDs <- e.WriteID().CloneVT():
-		default:
-		}
+		writeIDs <- e.WriteID().CloneVT()
 		if string(e.FirstKey()) == "locked" {
 			return nil
 		}
-		return newApplied()
+		response := newApplied()
+		response.Records = []*pb.Record{{Key: e.FirstKey(), Value: make([]byte, valueBytes), Version: 1}}
+		return response
 	}).connect(Config{AttemptTimeout: testTimeout})
 	_, err := c.Put(t.Context(), "route", nil)
 	require.NoError(t, err)
 	waitForValue(t, writeIDs)
 	c.Submit(newPut("locked"), testTimeout, func(*pb.Response) {})
 	waitForValue(t, writeIDs)
-	_, err = c.Put(t.Context(), "unlocked", nil)
-	require.NoError(t, err)
-	id := waitForValue(t, writeIDs)
-	knownbugs.ExpectFailure(t, "LOAD-55", id.Watermark < id.Sequence, fmt.Sprintf("sequence %d has watermark %d", id.Sequence, id.Watermark))
+	for range 100 {
+		results := make(chan *pb.Response, 1)
+		c.Submit(newPut("unlocked"), testTimeout, func(response *pb.Response) { results <- response })
+		id := waitForValue(t, writeIDs)
+		require.LessOrEqual(t, int(id.Sequence-id.Watermark), 1+maxHeldResultBytes/valueBytes)
+		waitForValue(t, results)
+	}
+}
+
+func TestWriteThatLockHasRefusedTakesNewSequenceUnlessInDoubt(t *testing.T) {
+	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_UNKNOWN} {
+		writeIDs := make(chan *pb.WriteID, 2)
+		c := startMock(t, func(e exchange) *pb.Response {
+			if writeIDs <- e.WriteID().CloneVT(); len(writeIDs) == 2 {
+				return newApplied()
+			}
+			return &pb.Response{Outcome: outcome, Failure: &pb.Failure{Reason: pb.Failure_REASON_OVERLOADED, Transient: true, LockTimeout: true}}
+		}).connect(Config{})
+		_, err := c.Put(t.Context(), "locked", nil)
+		require.NoError(t, err)
+		first, second := <-writeIDs, <-writeIDs
+		require.Equal(t, outcome == pb.Outcome_OUTCOME_UNKNOWN, first.ClientLow == second.ClientLow && first.Sequence == second.Sequence)
+	}
 }

@@ -13,7 +13,7 @@ import { ConnectionPool, MAX_UNAVAILABLE_MS, type PoolListener } from "./pool.js
 import * as pb from "./protocol.js";
 import { ShardMap, toComparable } from "./shards.js";
 import type { CallOptions, ClientOptions } from "./types.js";
-import { ClusterClock, createClientHigh, SequenceWindow, TIME_QUERY_DEADLINE_MICROS } from "./write-ids.js";
+import { ClusterClock, createClientHigh, type SequenceWindow, TIME_QUERY_DEADLINE_MICROS, WindowPool } from "./write-ids.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_PENDING_COUNT = 131_072;
@@ -71,7 +71,7 @@ class Flow {
   /** The time of the first answer that reached no leader, since the last success. */
   unavailableSince: number | undefined;
 
-  constructor(readonly window: SequenceWindow) {}
+  constructor(readonly windows: WindowPool) {}
 }
 
 /** One request, until its result. Only an earlier attempt's success counts beside the answer to its current one. */
@@ -107,6 +107,14 @@ class Call {
 
   get deadline(): number {
     return this.start + this.timeoutMs;
+  }
+
+  /** `result` is what the shard may keep for the sequence. A further attempt takes a new one. */
+  finishSequence(result?: pb.Response): void {
+    let resultBytes = result?.current?.value?.length ?? 0;
+    for (const record of result?.records ?? []) resultBytes += record.value?.length ?? 0;
+    this.window?.finishWrite(this.sequence, resultBytes);
+    this.window = undefined;
   }
 
   /** Whether the last attempt is one that can change records. */
@@ -186,7 +194,7 @@ export class Dispatcher implements PoolListener<Call> {
         call.flow.unavailableSince = undefined;
         // An earlier attempt's conflict says nothing about the current one.
         if (isCurrent || (response.outcome === pb.Outcome.APPLIED && !call.isFinished)) {
-          this.#finishCall(call);
+          this.#finishCall(call, response);
           call.resolve(response);
         }
       } else {
@@ -258,7 +266,7 @@ export class Dispatcher implements PoolListener<Call> {
   readonly #enqueueCall = (call: Call): void => {
     if (call.isFinished) return;
     const { flows, routing } = this.#shards.findShard(call.firstKey);
-    const flow = (call.flow = flows[call.flowIndex] ??= new Flow(new SequenceWindow(this.#clientHigh)));
+    const flow = (call.flow = flows[call.flowIndex] ??= new Flow(new WindowPool(this.#clientHigh)));
     const connection = flow.queue.size === 0 ? this.pool.selectConnection(call.avoided) : undefined;
     if (connection?.hasRoom(flow)) {
       this.#sendAttempt(call, connection, routing);
@@ -307,7 +315,7 @@ export class Dispatcher implements PoolListener<Call> {
   /** Once an attempt may have applied, only the watermark and inDoubt change. */
   #createWriteId(call: Call): pb.WriteID {
     if (!call.window) {
-      call.window = call.flow.window;
+      call.window = call.flow.windows.selectWindow();
       call.sequence = call.window.beginWrite();
       call.sentMicros = Date.now() * 1000;
     }
@@ -329,6 +337,7 @@ export class Dispatcher implements PoolListener<Call> {
     call.connection = undefined;
     call.lastFailure = failure;
     call.isInDoubt ||= !isRejected && call.mayApply;
+    if (failure.lockTimeout && !call.isInDoubt) call.finishSequence();
     call.avoided = reason === "unavailable" ? connection : undefined;
 
     const delayMs = this.#restartWrite(call, failure) ? 0 : getRetryDelay(call, reason, failure);
@@ -339,8 +348,7 @@ export class Dispatcher implements PoolListener<Call> {
   /** Returns true if no earlier attempt can apply, and one with another write ID may succeed. */
   #restartWrite(call: Call, failure: pb.Failure): boolean {
     if (failure.conflictValueLost) {
-      call.window?.finishWrite(call.sequence);
-      call.window = undefined;
+      call.finishSequence();
       call.isInDoubt = false;
     } else if (failure.reason === pb.Failure_Reason.DEADLINE_PASSED) {
       // The client's estimate of the cluster's time may have been behind.
@@ -384,11 +392,11 @@ export class Dispatcher implements PoolListener<Call> {
     );
   }
 
-  #finishCall(call: Call): void {
+  #finishCall(call: Call, result?: pb.Response): void {
     call.isFinished = true;
     clearTimeout(call.timer);
     call.removeAbortListener?.();
-    call.window?.finishWrite(call.sequence);
+    call.finishSequence(result);
     if (!call.connection) call.flow.queue.delete(call);
     this.#pendingBytes -= call.body.length;
     this.#releasePending();

@@ -11,7 +11,10 @@ export class SequenceWindow {
   readonly clientLow = randomBytes(8).readBigUInt64LE();
   #nextSequence = 1;
   #watermark = 1;
-  readonly #finishedSequences = new Set<number>();
+  /** The size of each result that has finished above the watermark. */
+  readonly #heldResults = new Map<number, number>();
+  /** Their sum, which the shard keeps. */
+  heldBytes = 0;
 
   constructor(readonly clientHigh: bigint) {}
 
@@ -24,13 +27,32 @@ export class SequenceWindow {
     return this.#nextSequence++;
   }
 
-  finishWrite(sequence: number): void {
+  finishWrite(sequence: number, resultBytes: number): void {
     if (sequence !== this.#watermark) {
-      this.#finishedSequences.add(sequence);
+      this.#heldResults.set(sequence, resultBytes);
+      this.heldBytes += resultBytes;
       return;
     }
-    do this.#watermark++;
-    while (this.#finishedSequences.delete(this.#watermark));
+    do this.heldBytes -= this.#heldResults.get(++this.#watermark) ?? 0;
+    while (this.#heldResults.delete(this.#watermark));
+  }
+}
+
+const MAX_HELD_RESULT_BYTES = 256 << 10;
+const MAX_WINDOW_COUNT = 16;
+
+/** The client IDs of one flow. New writes leave an ID once large results have finished behind a write that waits, as for a lock. */
+export class WindowPool {
+  readonly #windows: SequenceWindow[] = [];
+
+  constructor(readonly clientHigh: bigint) {}
+
+  selectWindow(): SequenceWindow {
+    for (const window of this.#windows) if (window.heldBytes < MAX_HELD_RESULT_BYTES) return window;
+    if (this.#windows.length === MAX_WINDOW_COUNT) return this.#windows.reduce((a, b) => (b.heldBytes < a.heldBytes ? b : a));
+    const added = new SequenceWindow(this.clientHigh);
+    this.#windows.push(added);
+    return added;
   }
 }
 

@@ -6,6 +6,7 @@ import { test, type TestContext } from "node:test";
 import { Client, UnknownOutcomeError } from "../src/index.js";
 import * as pb from "../src/protocol.js";
 import { collect, connect } from "./cluster.js";
+import { WindowPool } from "../src/write-ids.js";
 import { APPLIED, getClusterMicros, newRejection, startNode, type Step, UNKNOWN } from "./scripted-node.js";
 
 async function connectToScript(
@@ -42,6 +43,26 @@ test("attempts share a write ID, which is in doubt after a lost one", async (con
   );
   assert.equal(new Set(ids.slice(0, 4).map(({ deadlineMicros }) => deadlineMicros)).size, 1);
   assert.ok((ids[0]?.deadlineMicros ?? 0n) > getClusterMicros());
+});
+
+test("a write that a lock has refused takes a new sequence, unless it is in doubt", async (context) => {
+  const locked = newRejection(pb.Failure_Reason.OVERLOADED, { transient: true, lockTimeout: true });
+  const { store, listWriteIds } = await connectToScript(context, [locked, UNKNOWN, locked, APPLIED]);
+  await store.put("key", "");
+  assert.deepEqual(
+    listWriteIds().map(({ sequence }) => sequence),
+    [1n, 2n, 2n, 2n],
+  );
+});
+
+test("new writes leave a client ID that holds large results, and return once it holds none", () => {
+  const pool = new WindowPool(1n);
+  const first = pool.selectWindow();
+  const waitingSequence = first.beginWrite();
+  first.finishWrite(first.beginWrite(), 1 << 20);
+  assert.notEqual(pool.selectWindow(), first);
+  first.finishWrite(waitingSequence, 0);
+  assert.equal(pool.selectWindow(), first);
 });
 
 test("a write in doubt is never rejected", async (context) => {
