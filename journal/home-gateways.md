@@ -147,7 +147,7 @@ BBR did keep one connection at 43 kbit/s for 12 s after a cap, but CUBIC was no 
 - In one later run of LOAD-33's case, small puts took 0.38 s, but 31 of 192 large ones timed out. In one overload from 16 direct clients, 23 writes ended as unknown.
 - A gateway's idle core spends 25 to 50 us on a request, probably on wake-ups; it was not profiled. On a cluster that is short of CPU as a whole, that matters.
 - A client learns its gateways only in a handshake, so long-lived clients do not move to new nodes.
-- A node whose task queue is stuck, but which answers pings, holds a home client's request for 8 s. The probes left it sooner.
+- A node whose task queue is stuck, but which answers pings, held a home client's request for 8 s, until [HANG-66](bug-hang-66-stuck-replica-holds-requests.md) was fixed.
 - Repeats after a closed connection are free, so on a downlink with a fraction of the needed bandwidth they reach a quarter of the writes.
 - Of seeds 2 to 21, the LOAD-3 test took 2.2 and 2.3 s in two, and "leader killed" 557 ms in one. The simulated client sees a reset only at its next check, which may explain the last.
 - Reads stay on a slow link for as long as they meet their deadlines.

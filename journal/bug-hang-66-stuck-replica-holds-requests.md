@@ -1,0 +1,28 @@
+# HANG-66: a stuck replica held the requests of its node's clients
+
+**Found by** a model's reading of [the rule for leaving a path](home-gateways.md#what-remains). A model wrote the fix.
+
+**Cause.** The expected failure had mock nodes that answered only pings, which did not say what could be stuck. So the simulation stalled each kind of task on a leader and on a follower, under 24 home clients for 10 s. Cells are the slowest request.
+
+| Stalled on the leader | Before | After |
+|---|---|---|
+| Its Raft queue | never answered; 196 failed, also long after the election | 0.76 s |
+| Its fetches; its whole disk | never answered; 2 and 6 failed | 0.94 s |
+| Its log; its applier | 0.8 s | the same |
+| Anything on a follower | 12 ms | not run again |
+
+Such a replica loses its leadership, but returns no call. A gateway takes back its forwards from a deposed peer, and had no such rule for its own replica. With a stuck Raft queue, that replica's view also said for ever that it led, so it got new requests too.
+
+**Fix.** The gateway ends a call that is 0.7 s old, once its replica has not led for 0.2 s: a write as *unknown*, so that the client repeats it elsewhere. One atomic swap decides whether the gateway or the replica answers. A replica whose queue has run no tick for 0.6 s counts as absent.
+
+Only clients that keep routes, and coordinators, get that answer. A plain gRPC caller would lose a result that may only be late.
+
+**A second cause.** The first test wrote across partitions by accident, and still took 3.1 s. A prepare has no write ID, so the gateway left it on a deposed peer that answered probes, for up to 4 s. It now ends after 0.7 s, unless it waits for a lock.
+
+**Rejected on paper.** A client cannot tell a stuck node from an overloaded shard, which holds requests for seconds. A node that withheld its answers to pings would send away all its clients for one replica.
+
+**Test.** `TestRequestsLeaveStuckReplicaOfTheirGateway` replaces the expected failure, whose mock no client could pass. It takes 3.1 s without the fix.
+
+**Cost.** One atomic store and one swap for each request that a node leads for its own clients, and 8 bytes.
+
+**What remains.** If only a leader's reads hang, while its log and its fetches work, it keeps leading, and reads through any node time out. The simulation shows that with `Stall("read.")`; no real fault is known that spares the fetches of the same store. A read that a stuck follower holds is not recalled.
