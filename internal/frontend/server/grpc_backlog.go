@@ -31,16 +31,20 @@ var kvMethodPrefix = "/" + pb.KV_ServiceDesc.ServiceName + "/"
 
 // readPacer gives the unary calls that a node holds priority over new ones. It is safe for concurrent use.
 type readPacer struct {
-	yielder   env.Yielder
-	callCount atomic.Int64
+	yielder, refusalYielder env.Yielder
+	callCount               atomic.Int64
 	// busyCallCount is constant.
 	busyCallCount int64
 }
 
 // waitForTurn does nothing if p is nil. Calls that wait for credit are not runnable, so after one
 // yield a saturated node would read faster than it serves. A stalled shard leaves the cores idle, and delays no read.
-func (p *readPacer) waitForTurn() {
+func (p *readPacer) waitForTurn(isRefusing bool) {
 	if p == nil {
+		return
+	}
+	if isRefusing { // Refusals are cheap, and each turn that they waited for would make more of their callers time out.
+		p.refusalYielder.Yield()
 		return
 	}
 	p.yielder.Yield()
@@ -60,6 +64,8 @@ type socketBacklog struct {
 	// drainTime is the last mark that followed an empty socket.
 	drainTime time.Time
 	isEmpty   bool
+	// isRefusing says that the last call was late, as the rest of markedBytes therefore are.
+	isRefusing bool
 	// overloadedTimeout is the longest timeout that is refused until the socket is empty.
 	overloadedTimeout time.Duration
 }
@@ -78,9 +84,9 @@ func (b *socketBacklog) recordRead(byteCount int) {
 		if b.isEmpty {
 			b.drainTime, b.overloadedTimeout = b.markTime, 0
 		}
-		b.isEmpty = b.markedBytes == 0
+		b.isEmpty, b.isRefusing = b.markedBytes == 0, b.isRefusing && b.overloadedTimeout != 0
 	}
-	b.pacer.waitForTurn()
+	b.pacer.waitForTurn(b.isRefusing)
 }
 
 // isLate reports whether a call with timeout, in the last bytes read, must be refused.
@@ -91,7 +97,8 @@ func (b *socketBacklog) isLate(timeout time.Duration) bool {
 	if wait > timeout/32 && b.markTime.Sub(b.drainTime) > timeout {
 		b.overloadedTimeout = max(b.overloadedTimeout, 2*timeout)
 	}
-	return wait > max(timeout/8, minLateWait) || timeout <= b.overloadedTimeout
+	b.isRefusing = wait > max(timeout/8, minLateWait) || timeout <= b.overloadedTimeout
+	return b.isRefusing
 }
 
 // refuseLateCall is a tap.ServerInHandle.

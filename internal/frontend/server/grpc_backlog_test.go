@@ -70,3 +70,18 @@ func TestSocketThatStaysFullForATimeoutIsRefusedUntilItIsEmpty(t *testing.T) {
 		require.NoError(t, c.tapCall(pb.KV_Put_FullMethodName, 200*time.Millisecond))
 	})
 }
+
+func TestReaderOfLateCallsWaitsForNoAdmittedCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBackloggedCaller()
+		c.readAfter(time.Minute, 1000, 2000)
+		time.Sleep(50 * time.Millisecond)
+		require.Error(t, c.tapCall(pb.KV_Put_FullMethodName, 200*time.Millisecond))
+		for range 2 {
+			c.readAfter(0, 1000, 1000)
+			require.True(t, c.backlog.isRefusing, "these bytes are as late")
+		}
+		c.readAfter(0, 1000, 0)
+		require.False(t, c.backlog.isRefusing, "these arrived after the mark")
+	})
+}
