@@ -60,7 +60,7 @@ func (d *dispatcher) addConnection(node *nodeselect.Node, socket *greetedSocket)
 		socket.Close()
 	})
 	added := &connection{sender: sender{socket: socket.Conn, close: cancel, isBlocking: &d.blocking.isBlocking, hybridTime: hybridTimeCarrier{highest: &d.hybridTime}}}
-	added.sender.recoveryEpoch.routes = d.selector.Routes
+	added.sender.recoveryEpoch.routes, added.sender.downlink.shared = d.selector.Routes, &d.downlink
 	err := d.dialer.pin.Admit(socket.Reached)
 	if err == nil {
 		err = d.startReceiving(added)

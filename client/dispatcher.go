@@ -26,6 +26,7 @@ type dispatcher struct {
 	timer         wakeTimer
 	inbox         inbox
 	hybridTime    atomic.Int64
+	downlink      sharedDownlink
 
 	// mutex guards the rest, and every call and connection. It covers decisions
 	// only, and is released with unlock, which then runs their effects.

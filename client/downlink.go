@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -16,12 +17,44 @@ const (
 	maxDownlinkBatchDelay         = 100 * time.Millisecond
 	// decayWindowCount windows are the time constant of the delay's fall.
 	decayWindowCount = 16
+	// queueMemory spans the silence of a connection that has lost several retransmissions.
+	queueMemory = 4 * time.Second
+	// A connection that delivers promptly for minPromptDuration, with no gap of maxPromptGap, shares no queue.
+	minPromptDuration, maxPromptGap = time.Second, 400 * time.Millisecond
 	// A batch of packetBytes gains nothing from growing. A response has about responseBytes beside its records.
 	packetBytes, responseBytes = 1400, 20
 )
 
+// sharedDownlink says whether the responses of all connections wait in a queue that gathering does not drain.
+// It is safe for concurrent use.
+type sharedDownlink struct {
+	// queuedUntil holds a time.Duration.
+	queuedUntil atomic.Int64
+}
+
+func (s *sharedDownlink) isQueued(now time.Duration) bool {
+	return now < time.Duration(s.queuedUntil.Load())
+}
+
+// updateShared takes the least wait of the batches in a queueWindow.
+func (m *downlinkMeter) updateShared(wait, now time.Duration) {
+	// A connection that is idle but for pings would sample only the moments at which the queue is empty.
+	if wait >= maxDownlinkBatchDelay/2 || now-m.windowStart >= maxPromptGap {
+		m.promptSince = now
+	}
+	if wait >= maxDownlinkBatchDelay {
+		m.shared.queuedUntil.Store(int64(now + queueMemory))
+	} else if now-m.promptSince >= minPromptDuration && m.shared.isQueued(now) { // The queue is that of another node's link.
+		m.shared.queuedUntil.Store(0)
+	}
+}
+
 // downlinkMeter measures how long one connection's responses wait between the node and the client's reader.
 type downlinkMeter struct {
+	// shared may be nil.
+	shared *sharedDownlink
+	// promptSince is the end of the last window with a long wait or a gap.
+	promptSince time.Duration
 	// batchDelay is for how long requests should gather.
 	batchDelay time.Duration
 	// sendTime is when the last batch of requests left.
@@ -65,6 +98,9 @@ func (m *downlinkMeter) recordBatch(batch *pb.ResponseBatch, isLast bool, now ti
 	m.batchDelay -= time.Duration(int64(m.batchDelay) * windowCount / decayWindowCount)
 	if m.minLag-m.baseLag >= minStandingDelay && !fillsPacket(batch) {
 		m.batchDelay = min(max(m.batchDelay, m.minLag-m.baseLag), maxDownlinkBatchDelay)
+	}
+	if m.shared != nil {
+		m.updateShared(m.minLag-m.baseLag, now)
 	}
 	m.minLag, m.windowStart = lag, now
 }

@@ -81,3 +81,22 @@ func TestStepOfNodeClockIsNoQueue(t *testing.T) {
 		require.Equal(t, minBatchDelay, m.getBatchDelay(), "step of %v", step)
 	}
 }
+
+func TestDownlinkIsQueuedOnlyIfNoConnectionIsPrompt(t *testing.T) {
+	var shared sharedDownlink
+	queued, prompt := newDownlinkModel(), newDownlinkModel()
+	queued.downlink.shared, prompt.downlink.shared = &shared, &shared
+	queued.receiveBatches(120*time.Millisecond, 300*time.Millisecond)
+	queued.receiveBatches(500*time.Millisecond, time.Millisecond)
+	require.True(t, shared.isQueued(queued.now), "a queue that has just drained")
+	prompt.receiveBatches(120*time.Millisecond, time.Millisecond)
+	require.False(t, shared.isQueued(queued.now))
+}
+
+func TestWritesWaitInClientWhileItsDownlinkIsQueued(t *testing.T) {
+	f := newBacklogFixture(t, Config{})
+	f.isHolding.Store(true)
+	f.downlink.queuedUntil.Store(int64(readClock() + queueMemory))
+	f.submitPuts("a!", 0, 500)
+	require.InDelta(t, 32, f.Stats().WriteAttemptCount, 2)
+}

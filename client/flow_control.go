@@ -46,7 +46,9 @@ func (d *dispatcher) claimRoom(call *call, connection *connection, now time.Dura
 		d.refuseAttempt(call, failure, now)
 		return false
 	}
-	if !limit.HasRoom(now) || !connection.window.HasRoom(limit, call.RequestBytes) {
+	// A write in doubt gains nothing from waiting for the downlink.
+	awaitsDownlink := d.downlink.isQueued(now) && !call.retry.IsInDoubt() && !limit.HasRoomOnQueuedDownlink(now)
+	if awaitsDownlink || !limit.HasRoom(now) || !connection.window.HasRoom(limit, call.RequestBytes) {
 		d.waitForRoom(call, limit, now)
 		return false
 	}
