@@ -112,3 +112,24 @@ Three nodes, eight clients, 45,000 increments at 3,000/s, a timeout of 10 s, and
 | Repeats spend the budget once a second node has been left, and need a prompt alternative | 1.36 attempts in the fifth row, but 806 to 3,794 unknown at 300 kbit/s. Dropped, since it would slow the escape from two faults |
 
 **The limit.** At 300 kbit/s the responses alone need 1.7 times the link, so it must drop packets for as long as the load lasts. TCP then shares it unevenly, and a connection that loses a few retransmissions in a row is silent for seconds, like a failed one. Staying leaves its writes unknown, and leaving repeats them. What was not tried is a limit on a client's requests in flight that follows this queue: that would turn some of those writes into rejected ones.
+
+## A limit that follows the queue
+
+A model tried that. A flow may have in flight what was answered in the last second, plus 512 KiB, which is 900 small writes. While responses wait for 100 ms on the downlink, and for 4 s after, that floor is now 16 KiB. The rest waits in the client, where it is not in doubt.
+
+Three nodes, eight clients, 45,000 puts at 3,000/s, a timeout of 10 s, and 300 kbit/s on the clients' downlink for 11 s. The clusters of a row ran side by side on shared cores. Cells are unknown writes in each run.
+
+| Client | A queue of 0.5 s | Of 0.05 s |
+|---|---|---|
+| Unchanged | 1,802; 1,049; 1,619; 2,371; 963 | 3,183; 2,892; 2,064; 3,643; 3,440 |
+| Any connection's queue sets the limit | 50; 0 | 663; 695 |
+| The same with half a second of answers; with a quarter | 0; 0 | 383; 418 |
+| One prompt window of another connection ends it | 436; 488; 145 | 914; 2,196; 1,058 |
+| Only a second of steady, prompt responses ends it | 0; 161; 221 | 472; 1,392; 1,046 |
+| Final: and writes in doubt do not wait | 99; 0; 0 | 1,615; 1,497; 1,489 |
+
+Attempts a write fell from between 1.19 and 1.34 to about 1.10 in the first column, and from about 1.70 to 1.55 in the second. Single runs of the first two variants rejected up to 3,800 writes; the final one rejected none.
+
+The better rows were not kept. A client that is short of CPU reads late too, and one node's queued link says nothing about the others. With half a second, any flow whose latency exceeds that would then shrink to the floor. Making writes in doubt wait slowed a failover in `TestWritesLeaveOnlyANodeThatAnswersNoPing`.
+
+**What remains.** A link with a short queue drops packets before its delay shows, so connections still fall silent. `TestKnownBugLongSilenceOfSharedDownlinkRepeatsWrites` still fails, for the reason above: silence alone does not tell a saturated link from a failed one.
