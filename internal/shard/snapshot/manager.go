@@ -115,7 +115,7 @@ type Source func(mayCopyTables bool, opened func(Stream, error))
 // Send offers a snapshot to a node. done runs once, from a task.
 func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source, done func(error)) *Transfer {
 	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
-	t.end = &sender{Transfer: t, openStream: source, done: done, startTime: m.options.Runtime.Elapsed()}
+	t.end = &sender{Transfer: t, openStream: source, done: done}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.onIdle != nil {
@@ -190,7 +190,10 @@ func (m *Manager) GetIncomingCount() int {
 }
 
 func (m *Manager) newTransfer(id uint64, peer ids.NodeID, offer *peerpb.SnapshotOffer) *Transfer {
-	return &Transfer{Options: &m.options, manager: m, queue: env.NewQueue(m.options.Runtime), id: id, peer: peer, offer: offer}
+	return &Transfer{
+		Options: &m.options, manager: m, queue: env.NewQueue(m.options.Runtime), id: id, peer: peer, offer: offer,
+		rank: newRank(offer, m.options.Runtime.Elapsed()),
+	}
 }
 
 func (m *Manager) remove(t *Transfer) {

@@ -47,6 +47,7 @@ type receiver struct {
 	senderPace   peerpb.SnapshotPace
 	// senderDeferrableRate is the deferrableRate of the sender's node.
 	senderDeferrableRate int64
+	waits                waitMeter
 	// intervalBytes were pulled since the last tick.
 	intervalBytes uint64
 	// intervalStart is nextWrite at the last tick, and lastIntervalChunks were written in the interval before.
@@ -74,6 +75,7 @@ func (r *receiver) getName() string      { return catalog.NameStore(r.offer.Shar
 func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
 
 func (r *receiver) repeat() {
+	r.updateDiskTurn()
 	r.pacer.update(r.senderPace, r.manager.delays.getPace(), float64(r.intervalBytes)/repeatInterval.Seconds())
 	r.intervalBytes, r.intervalStart, r.lastIntervalChunks = 0, r.nextWrite, r.nextWrite-r.intervalStart
 	if r.isAccepted {
@@ -88,12 +90,6 @@ func (r *receiver) repeat() {
 			r.repeatPull(missing[len(missing)-1], true)
 		}
 	}
-}
-
-// isAwaitingSender reports whether r would write more at once, if the sender delivered its pulls or offered further files.
-func (r *receiver) isAwaitingSender() bool {
-	awaitsFiles := r.nextWrite == r.getChunkCount() && (r.early == nil || r.offer.IsProvisional)
-	return r.isAccepted && !r.isTimerSet && (r.nextWrite < r.nextPull || awaitsFiles)
 }
 
 // listMissingChunks returns the indexes below end that have not arrived.
@@ -186,7 +182,10 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 
 // getRate returns the limit on the pulls, in bytes per second.
 func (r *receiver) getRate() int64 {
-	if r.isUrgent() {
+	if r.waits.lacksDiskTurn {
+		return min(r.BytesPerSecond, waitingBytesPerSecond)
+	}
+	if r.rank.isUrgent {
 		return r.BytesPerSecond
 	}
 	rate := r.pacer.getRate(r.BytesPerSecond)
@@ -206,7 +205,7 @@ func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 	}
 	recentChunks := max(r.lastIntervalChunks, r.nextWrite-r.intervalStart)
 	initialChunks := uint64(pacedWindowChunks)
-	if r.isUrgent() || r.pacer.isUnlimited {
+	if r.rank.isUrgent || r.pacer.isUnlimited {
 		initialChunks = minWindowChunks
 	}
 	windowChunks = min(initialChunks+recentChunks, max(maxWindowChunks/uint64(r.manager.GetIncomingCount()), minWindowChunks))
@@ -241,6 +240,7 @@ func (r *receiver) writeChunks() error {
 		if err := r.writeChunk(chunk); err != nil {
 			return err
 		}
+		r.byteCount.Add(uint64(len(chunk.Data)))
 		releaseChunk(chunk)
 		r.nextWrite++
 	}
@@ -319,7 +319,7 @@ func (r *receiver) writeChunk(chunk *peerpb.SnapshotChunk) error {
 	if offset == 0 {
 		digest = fileDigest{}
 		category := vfs.WriteCategoryUnspecified
-		if r.isUrgent() {
+		if r.rank.isUrgent {
 			category = diskio.UrgentCategory
 		} else if r.pacer.isUnlimited {
 			category = diskio.IdleCategory

@@ -12,7 +12,6 @@ type sender struct {
 	*Transfer
 	openStream Source
 	done       func(error)
-	startTime  time.Duration
 
 	isAccepted bool
 	// stream is nil before it has opened, and once all of it has been read.
@@ -30,7 +29,7 @@ func (s *sender) repeat() {
 	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), DeferrableBytesPerSecond: delays.deferrableRate.Load(), AcceptsPullCount: true})
 }
 
-func (*sender) isAwaitingSender() bool { return false }
+func (*sender) recordTask(time.Duration) {}
 
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	s.senderWait.Store(max(s.senderWait.Load(), message.SenderWaitMicros*int64(time.Microsecond)))
@@ -102,7 +101,7 @@ func (s *sender) continueStream() {
 func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish func()) {
 	s.runStep(func(done func(error)) {
 		steps := &s.manager.steps
-		steps.submit(job{priority: s.getPriority(), startTime: s.startTime, runStep: func() (hasMore bool) {
+		steps.submit(job{rank: s.rank, runStep: func() (hasMore bool) {
 			isDone, err := step()
 			if hasMore = !isDone && err == nil; !hasMore {
 				done(err)
@@ -115,17 +114,6 @@ func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish fun
 		s.continueStream()
 		return nil
 	})
-}
-
-func (s *sender) getPriority() priority {
-	switch {
-	case s.isUrgent():
-		return urgentPriority
-	case s.isDeferrable():
-		return deferrablePriority
-	default:
-		return pacedPriority
-	}
 }
 
 func (s *sender) prepareRound() {

@@ -17,20 +17,9 @@ const (
 	maxJobWait = 2 * time.Second
 )
 
-// priority orders the streams, the lowest value first.
-type priority int
-
-const (
-	// urgentPriority also skips the requests' turn. Each step still waits behind the tasks that are ready.
-	urgentPriority priority = iota
-	pacedPriority
-	deferrablePriority
-)
-
 // stepQueue runs the steps of all of a node's streams one at a time, so that
 // sending snapshots never takes more than one core from requests. On saturated cores,
-// it takes turns with them. Of equal priorities, the oldest stream goes first: each finished
-// move relieves the node, and streams with equal shares would all end late.
+// it takes turns with them. The stream with the lowest rank goes first.
 type stepQueue struct {
 	runtime env.Runtime
 	yielder *env.Yielder
@@ -40,10 +29,10 @@ type stepQueue struct {
 	isRunning bool
 }
 
-// job prepares or reads a part of the stream that was offered at startTime.
+// job prepares or reads a part of a stream.
 type job struct {
-	priority              priority
-	startTime, submitTime time.Duration
+	rank       rank
+	submitTime time.Duration
 	// After the last step, the queue waits for a call of resume. The stream can so submit its
 	// next job first, where it would otherwise alternate with a younger one.
 	runStep func() (hasMore bool)
@@ -73,7 +62,7 @@ func (q *stepQueue) takeJob() *job {
 	next := slices.MinFunc(q.jobs, func(a, b *job) int { return cmp.Compare(a.submitTime, b.submitTime) })
 	if q.runtime.Elapsed()-next.submitTime < maxJobWait {
 		next = slices.MinFunc(q.jobs, func(a, b *job) int {
-			return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.startTime, b.startTime))
+			return a.rank.compare(b.rank)
 		})
 	}
 	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == next })
@@ -82,7 +71,7 @@ func (q *stepQueue) takeJob() *job {
 
 func (q *stepQueue) runNextStep() {
 	next := q.takeJob()
-	if next.priority != urgentPriority {
+	if !next.rank.isUrgent { // An urgent step still waits behind the tasks that are ready.
 		q.yielder.YieldAfter(turnDuration)
 	}
 	if next.runStep() {

@@ -19,6 +19,7 @@ type Transfer struct {
 	queue   *env.Queue
 	id      uint64
 	peer    ids.NodeID
+	rank    rank
 
 	byteCount, totalBytes, index atomic.Uint64
 	senderWait                   atomic.Int64 // a time.Duration
@@ -31,9 +32,6 @@ type Transfer struct {
 	// firstChunks holds the index of each file's first chunk, then the chunk count.
 	firstChunks     []uint64
 	silentIntervals int
-	// awaitsSender is the end's isAwaitingSender at lastTaskEnd.
-	awaitsSender bool
-	lastTaskEnd  time.Duration
 	// isBusy is set while a step of the stream, a verification or an installation runs off the queue.
 	isBusy     bool
 	isFinished bool
@@ -45,7 +43,8 @@ type end interface {
 	handle(*peerpb.SnapshotMessage) error
 	// repeat sends again whatever may have been lost.
 	repeat()
-	isAwaitingSender() bool
+	// recordTask follows each task, which began at start.
+	recordTask(start time.Duration)
 	cleanUp(result error)
 }
 
@@ -63,10 +62,6 @@ func (t *Transfer) GetSenderWait() time.Duration { return time.Duration(t.sender
 // GetIndex returns the log index of the store that is being sent, or zero before the receiver accepts.
 func (t *Transfer) GetIndex() ids.Index { return ids.Index(t.index.Load()) }
 
-func (t *Transfer) isUrgent() bool {
-	return t.offer.Shard.FindReplica(ids.ReplicaID(t.offer.ToReplicaId)).GetUrgent()
-}
-
 // isDeferrable excludes a leader's own snapshot. That follows a first one, which the log may have outrun.
 func (t *Transfer) isDeferrable() bool {
 	return t.offer.LeaderTerm == 0 && t.offer.Shard.FindReplica(ids.ReplicaID(t.offer.ToReplicaId)).GetDeferrable()
@@ -76,11 +71,9 @@ func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {
 		if !t.isFinished {
 			t.isInTask.Store(true)
-			if t.awaitsSender {
-				t.senderWait.Add(int64(t.Runtime.Elapsed() - t.lastTaskEnd))
-			}
+			start := t.Runtime.Elapsed()
 			task()
-			t.awaitsSender, t.lastTaskEnd = t.end.isAwaitingSender(), t.Runtime.Elapsed()
+			t.end.recordTask(start)
 			t.isInTask.Store(false)
 		}
 	})
