@@ -109,7 +109,7 @@ func (c *call) restartConflictedWrite(result *pb.Response) bool {
 	}
 	c.finishSequence(nil)
 	c.forgetAttempts() // A late rejection of one must not end the doubt about the new sequence.
-	c.retry = retry.State{IsWrite: true, IsBulk: c.retry.IsBulk}
+	c.retry = retry.State{IsWrite: true, IsBulk: c.retry.IsBulk, IsLargeWrite: c.retry.IsLargeWrite}
 	return true
 }
 

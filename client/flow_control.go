@@ -62,7 +62,7 @@ func checkRoomWait(call *call, limit *retry.InFlightLimit, now time.Duration) *p
 	if !call.isWaitingForRoom() {
 		return nil
 	}
-	wait, maxWait := now-call.roomWaitStart, call.deadline-retry.GetLastAttemptTime(call.getTimeout())-call.roomWaitStart
+	wait, maxWait := now-call.roomWaitStart, call.deadline-call.retry.GetLastAttemptTime(call.getTimeout())-call.roomWaitStart
 	if call.waitKey.limit == limit {
 		limit.Backlog.RecordDelay(wait, now)
 	}

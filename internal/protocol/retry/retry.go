@@ -25,7 +25,8 @@ const (
 	// retries of a long stall do not take the CPU that its backlog needs.
 	maxBacklogDoublings = 2
 	// A refused request is not sent again in the last three quarters of its timeout, up to maxLastAttemptTime.
-	maxLastAttemptTime = 500 * time.Millisecond
+	// A large write has maxLargeLastAttemptTime instead, because it also waits behind others in the sockets.
+	maxLastAttemptTime, maxLargeLastAttemptTime = 500 * time.Millisecond, 1500 * time.Millisecond
 	// maxTimeoutDoublings caps an attempt's timeout at eight times the first.
 	maxTimeoutDoublings = 3
 )
@@ -34,10 +35,10 @@ const (
 // owner must not pass a late response to an earlier one to Decide: its conflict or
 // rejection says nothing about the attempts that followed.
 type State struct {
-	// IsWrite and IsBulk are set before the first attempt. A bulk request waits
+	// These are set before the first attempt. A bulk request waits
 	// out an overload: its sender has few in flight, so waiting slows it down,
 	// whereas a refusal would make it repeat the parts that had succeeded.
-	IsWrite, IsBulk bool
+	IsWrite, IsBulk, IsLargeWrite bool
 
 	inFlight     bool
 	attemptCount int
@@ -138,7 +139,7 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 	if decision.Result != nil || s.IsInDoubt() || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return decision
 	}
-	maxDelay := remaining - GetLastAttemptTime(timeout)
+	maxDelay := remaining - s.GetLastAttemptTime(timeout)
 	if maxDelay < max(decision.Delay/2, s.lastFailure.RetryDelay()) {
 		return Decision{Result: s.newResult(s.lastFailure)}
 	}
@@ -148,14 +149,17 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 
 // CheckLateRetry returns the result of a request whose retry FitDeadline has timed, but a busy process has run late, or nil.
 func (s *State) CheckLateRetry(timeout, remaining time.Duration) *pb.Response {
-	if s.IsInDoubt() || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED || remaining >= GetLastAttemptTime(timeout)/4*3 {
+	if s.IsInDoubt() || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED || remaining >= s.GetLastAttemptTime(timeout)/4*3 {
 		return nil
 	}
 	return s.newResult(s.lastFailure)
 }
 
 // GetLastAttemptTime returns what must remain of timeout for a request to be sent to a busy shard.
-func GetLastAttemptTime(timeout time.Duration) time.Duration {
+func (s *State) GetLastAttemptTime(timeout time.Duration) time.Duration {
+	if s.IsLargeWrite {
+		return min(timeout/4*3, max(maxLastAttemptTime, timeout/4), maxLargeLastAttemptTime)
+	}
 	return min(timeout/4*3, maxLastAttemptTime)
 }
 

@@ -166,3 +166,12 @@ func TestLateRetryOfRefusedWriteEndsAsRejected(t *testing.T) {
 	state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf)
 	require.Nil(t, state.CheckLateRetry(timeout, time.Millisecond), "only another attempt can end the doubt")
 }
+
+func TestRefusedLargeWriteIsNotSentInItsLastSecond(t *testing.T) {
+	for _, isLargeWrite := range []bool{false, true} {
+		state, refusal := State{IsWrite: true, IsLargeWrite: isLargeWrite}, newRejection(pb.Failure_REASON_OVERLOADED)
+		state.BeginAttempt()
+		decision := state.FitDeadline(state.Decide(refusal, &Budget{}, returnHalf), 10*time.Second, time.Second)
+		require.Equal(t, isLargeWrite, decision.Result != nil)
+	}
+}
