@@ -52,3 +52,15 @@ Another model looked for a fix that keeps thousands of checkouts a second on one
 | Order by hybrid time, which clients pass on | The order may also pass between two clients by other means, which only a wait for the clocks' error covers |
 
 HANG-65 is not subject to that argument, and has been [fixed](bug-hang-65-postponed-events.md).
+
+## A third review
+
+The model that fixed HANG-65 checked whether its tools help, and built nothing. Postponed events can give a partition any order that its leader knows. The argument above is that it does not know.
+
+| Idea | Why not |
+|---|---|
+| The commit deadline fixes the order | It orders only transactions whose prepares are 1.5 s apart. HANG-65's fix uses that, and so adds no case to this bug |
+| Sort the committed intents that overlap by commit version, after each release has also asked about later intents | A version rises along every dependency inside the store, but it is no evidence of one. If A prepared first and has the higher version, it may have read B's write, or have been acknowledged before B was sent. The two need opposite orders |
+| The home aborts a commit that has read anything newer than its prepare | Every checkout on a hot counter in the home would abort |
+
+So an exact order costs one of three documented promises: thousands of checkouts a second on a watched counter, the same on a counter in the home, or a checkout in two commits without a wait for clocks.

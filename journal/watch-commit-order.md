@@ -117,7 +117,27 @@ Runs in which every build served all of the load are left out (3 of 6).
 So the first fix helps, the limit shows no gain there, and starved cores still collapse. The higher limit makes `CanReserve` scan more, but an unwatched
 overload of 20,000/s applied 2,679 and 7,311/s before, and 2,446 and 7,364/s after. The median at 9,000/s has not been measured again on quiet cores.
 
-What remains:
+Without any fault, a reservation still lasted 112 ms watched and 84 ms unwatched on links of 10 ms. Most releases waited, since each failed behind one that waited.
+Starting the next round within the same batch did not reduce the repeated waits (15 to 40% of releases at 4,000/s), and was dropped.
 
-- Without any fault, a reservation lasts 112 ms watched and 84 ms unwatched on links of 10 ms. Most releases wait, since each fails behind one that waits. Prepares do not ask, and a round already batches its queries.
-- The replica can evaluate two simultaneous batches in either order, which fails the later round. Starting the next round within the same batch did not reduce the repeated waits (15 to 40% of releases at 4,000/s), so other triggers exist, and it was dropped.
+### The leader keeps a failed release
+
+A later model ended that chain in the evaluator. It keeps a release that has failed for the order, with its counters, and applies it directly after the release that it waited for.
+The node still repeats it, so nothing depends on that memory. A reservation now lasts 83.7 ms watched and 83.6 ms unwatched (`TestWatchedCounterHoldsReservationsNoLonger`).
+
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --duration 6s --no-split`, on tmpfs and eight reserved cores, alternating.
+"Before" is dfe8f7e1. "After" also has the fixes of HANG-65 and HANG-76, and unrelated changes. No request failed, and no run had a violation.
+
+| Further flags | Build | Applied a second | Write p50; p99 (ms) | Servers' us a write |
+|---|---|---|---|---|
+| `--mix checkout --rate 6000` | before | all | 10.8, 9.3, 8.8; 21, 16, 22 | 563, 437, 487 |
+| | after | all | 10.0, 10.6, 9.5; 19, 19, 17 | 528, 412, 397 |
+| The same with `--watchers 1024` | before | all | 11.3, 10.6, 9.9; 38, 21, 20 | 496, 509, 506 |
+| | after | all | 11.0, 10.2, 9.9; 20, 19, 24 | 447, 502, 490 |
+| `--mix checkout-one-counter --rate 9000 --watchers 1` | before | 7,694, 8,636, 7,842 | 422, 179, 414; 631, 253, 602 | 384, 304, 472 |
+| | after | 8,895, 8,881, 8,093 | 7.4, 9.6, 285; 182, 215, 463 | 305, 398, 376 |
+
+Starved cores still collapse. With this section's first command at 2,500/s for 20 s, three clusters side by side on six crowded cores applied 415, 483 and 389/s before, 241, 606 and 899/s after, and 1,489, 1,190 and 1,533/s after without a watcher.
+
+A dead coordinator's intents made every later release ask their homes until the sweeper came, after 4 to 5 s. A query that finds a settled intent undecided now aborts it, from 1.5 s on
+(`TestWriteRemovesAbandonedIntentOfWatchedPartitionOnceItHasSettled`).

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const (
@@ -45,7 +46,7 @@ func (l *counterLoad) sendCheckouts(duration time.Duration) (meanLockDuration ti
 	return checkoutInterval * time.Duration(lockCountSum) / time.Duration(checkoutCount)
 }
 
-func TestKnownBugWatchedCounterHoldsReservationsLonger(t *testing.T) {
+func TestWatchedCounterHoldsReservationsNoLonger(t *testing.T) {
 	t.Parallel()
 	measureLockDuration := func(isWatched bool) time.Duration {
 		load := newCounterLoad(newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks})), isWatched)
@@ -53,7 +54,7 @@ func TestKnownBugWatchedCounterHoldsReservationsLonger(t *testing.T) {
 		return load.sendCheckouts(700 * time.Millisecond)
 	}
 	watched, unwatched := measureLockDuration(true), measureLockDuration(false)
-	knownbugs.ExpectFailure(t, "WATCH-4", watched > unwatched*11/10, fmt.Sprintf("a reservation lasted %v watched, and %v unwatched", watched, unwatched))
+	require.Less(t, watched, unwatched*11/10)
 }
 
 // After one release had failed, each round relied on the last one's releases, and failed behind them. A reservation then lasted about 220 ms.

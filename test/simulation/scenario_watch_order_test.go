@@ -229,3 +229,15 @@ func TestWatchOrdersTransactionsUnderRandomFaults(t *testing.T) {
 		checkWatchersUnderFaults(t, c, watchers, injectFaults, func() { healAndCheckTransactions(t, c) })
 	})
 }
+
+func TestWriteRemovesAbandonedIntentOfWatchedPartitionOnceItHasSettled(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		s.establishWatch(s.other, &pb.WatchRequest{})
+		s.prepareTxn(newCheckout("first", homeSeat, leftSeat))
+		s.follower.Kill()
+		s.RunFor(1600 * time.Millisecond)
+		s.executeTxn(newCheckout("second", neighborSeat))
+		s.RunFor(100 * time.Millisecond)
+		s.Zero(s.leader.Node().GetTxnStats().LockCount)
+	})
+}

@@ -172,6 +172,9 @@ func (r *orderRound) receiveDecision(query *decisionQuery, response *pb.Response
 	}
 	if intent := query.intent; response.Version == 0 {
 		r.undecidedIDs, r.queue.undecidedThrough[intent.Attempt.ID()] = append(r.undecidedIDs, intent.Attempt.IdLow), r.lastVersion
+		if s := r.waiter.sender; txntable.IsSettled(intent, s.GetClusterTime()) { // It cannot commit, and every later write would have to ask.
+			s.resolveHolder(txntable.DescribeHolder(intent), ignoreResponse)
+		}
 	} else {
 		release := pb.NewRelease(intent.Attempt, txntable.DescribeHolder(intent).Participant, response.GetCommit())
 		r.steps = append(r.steps, orderedStep{throughVersion: txntable.GetPrecedingVersion(intent), release: release})

@@ -89,6 +89,10 @@ type Evaluator struct {
 	// answeredVersion is at least that of every write whose response has left.
 	answeredVersion     ids.Version
 	deadlineCommitIndex ids.Index
+	// waitingReleases is keyed by partition, and ascends by the versions of the intents.
+	waitingReleases map[string][]waitingRelease
+	// The overlays lack the effects through releasedIndex.
+	releasedIndex ids.Index
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
 	onExpiringRecord     func(userKey []byte, expiry, checkTime ids.Timestamp)
@@ -195,6 +199,7 @@ func (e *Evaluator) Trim() {
 // Release forgets the effects of entries through index. Every write that is
 // evaluated afterwards must have been fetched at that index or a later one.
 func (e *Evaluator) Release(index ids.Index) {
+	e.releasedIndex = max(e.releasedIndex, index)
 	e.records.release(index)
 	e.idempotency.release(index)
 }

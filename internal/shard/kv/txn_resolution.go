@@ -25,7 +25,7 @@ func (e *Evaluator) evaluateResolution(write *Write, response *pb.Response) {
 	case pb.TxnResolution_KIND_QUERY:
 		response.SetCommit(e.txns.FindDecision(attempt.ID()).GetCommit())
 	case pb.TxnResolution_KIND_RELEASE:
-		e.releaseIntent(write, response)
+		e.evaluateRelease(write, response)
 	default:
 		// An abort must outlast every commit that it could have to refuse.
 		if decision := e.txns.FindDecision(attempt.ID()); decision != nil && (decision.CommitVersion != 0 || !e.isBeforeDeadline(attempt)) {
@@ -38,22 +38,32 @@ func (e *Evaluator) isBeforeDeadline(attempt *pb.TxnAttempt) bool {
 	return e.entry.LogTime <= ids.Timestamp(attempt.DeadlineMicros)
 }
 
-func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
+func (e *Evaluator) evaluateRelease(write *Write, response *pb.Response) {
 	release := write.request.Resolution
 	intent := e.txns.FindIntent(release.Participant.Key, release.Attempt.ID())
 	if intent == nil {
 		return
 	}
-	hasWritten := false
+	failure := e.releaseIntent(write, intent)
+	if failure == nil {
+		e.resumeWaitingReleases(release.Participant.Key)
+		return
+	}
+	if setRejection(failure, response); failure.Order != nil {
+		e.addWaitingRelease(write, intent)
+	}
+}
+
+// releaseIntent changes nothing if it fails.
+func (e *Evaluator) releaseIntent(write *Write, intent *statepb.TxnIntent) *pb.Failure {
+	release, hasWritten := write.request.Resolution, false
 	if isCommitted(intent, release.CommitVersion) {
 		counterKeys := release.Participant.CounterKeys[:len(write.operands)]
 		if !slices.EqualFunc(counterKeys, txntable.DescribeHolder(intent).Participant.CounterKeys, bytes.Equal) {
-			setRejection(staleOperands, response)
-			return
+			return staleOperands
 		}
 		if failure := e.checkReleaseOrder(write, intent); failure != nil {
-			setRejection(failure, response)
-			return
+			return failure
 		}
 		e.notePostponedRelease(intent)
 		operands := write.operands
@@ -77,6 +87,7 @@ func (e *Evaluator) releaseIntent(write *Write, response *pb.Response) {
 	e.logTxnChange(change)
 	e.logPostponedWrite()
 	e.reportPostponedWrites(release.Participant.Key)
+	return nil
 }
 
 // isCommitted is false for the intent of a prepare that was repeated after its release, which has raised the shard's last version.
