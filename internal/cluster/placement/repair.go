@@ -64,11 +64,26 @@ func (p *planner) findCancelReason(s *shard) Reason {
 	if s.leader == nil || s.backingOff || s.hasInFlight(CancelMove) {
 		return ""
 	}
+	var hasStuckMove, hasUsefulRepair bool
+	learnerCount := 0
 	for _, replica := range s.Replicas {
 		n := p.findNode(replica.NodeID())
-		if n != nil && !replica.IsVoter() && (!n.isAvailable() || n.isLowOnDisk()) {
-			return ReasonStuckMove
+		if n == nil || replica.IsVoter() {
+			continue
 		}
+		learnerCount++
+		if replaced := p.findNode(s.FindReplica(ids.ReplicaID(replica.ReplacesReplicaId)).NodeID()); !n.isAvailable() || n.isLowOnDisk() {
+			hasStuckMove = true
+		} else if replaced != nil && replaced.Health != Live {
+			hasUsefulRepair = true
+		}
+	}
+	// A cancellation ends all moves of s, whereas the leader gives up a stuck one by itself.
+	if hasStuckMove && !hasUsefulRepair {
+		return ReasonStuckMove
+	}
+	if learnerCount > 1 {
+		return ""
 	}
 	// A voter that has returned races its replacement, so the shard is whole at the earlier of their finishes.
 	for _, move := range s.inFlight {

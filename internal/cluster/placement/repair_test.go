@@ -164,3 +164,17 @@ func TestHotRepairTakesTheSlotsOfDeferrableOnes(t *testing.T) {
 	}
 	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 5, From: 3, To: 4, Reason: ReasonDeadNode}}, m.decide())
 }
+
+func TestNeitherOfTwoMovesIsCancelledForTheOther(t *testing.T) {
+	for name, change := range map[string]func(*model){
+		"the target of the move is silent": func(m *model) { m.Nodes[3].Health = Suspect },
+		"the dead voter has returned":      func(m *model) { m.Nodes[2].Health, m.Shards[0].Progress[2].Current = Live, true },
+	} {
+		m := newDegradedModel(5, 1000)
+		m.beginMove(0, 2, 4)
+		require.Len(t, m.decide(), 1)
+		m.beginMove(0, 3, 5)
+		change(m)
+		require.Empty(t, m.decide(), name)
+	}
+}
