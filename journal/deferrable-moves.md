@@ -1,0 +1,37 @@
+# A repair yields to requests
+
+Written by a model.
+
+## Problem
+
+On the fleet, the repair of a zone took other shards' p99 from 0.35 to 1.6 s (SURGE-8). A later run had 16 snapshots at once, with 55 MB/s into and out of each node. They doubled a write's waits for the time and for replication, from 38 to 70 ms.
+
+[The pace](file-snapshots.md#pace) could not prevent that. It starts each snapshot at 128 MiB/s and never falls below 64, and those ran at 10 to 55. It also compares waits with those before the first snapshot, and so cannot tell harmless ones from those that fail requests.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fewer repairs at once | Exists: a machine without headroom has one. It bounds no rate |
+| A lower floor for every paced snapshot | Rejected. Relief is paced too, and runs exactly where requests are slow |
+| A rate that each snapshot finds | Rejected. One of 256 MiB is over before it has found it |
+| Yield whenever a node is saturated | Rejected. After a zone's loss the fleet's nodes often are, while requests are fine |
+| **One rate for each node, which follows its requests, for moves that placement marks** | Kept |
+
+## The rule
+
+A node's requests are at risk if they wait 50 ms for cores, disk and network together, or 8 ms while 1% of those that it leads take over 250 ms. The first covers a node that only follows. The 8 ms exclude requests that are slow for another reason, such as a lock. Imports and scans do not count. Each 250 ms at risk halves the rate, and each other adds 15%. The thresholds were not tuned.
+
+**A repair must still end.** The rate of one snapshot stays at 4 MiB/s, or its size in a minute. A learner that needs more log than its snapshot holds gets another snapshot, so placement marks only a shard that is written at under a quarter of that rate. That also exempts a sale's children, whose new voter adds capacity. A second snapshot never yields, nor does the system shard's. Relief and the repairs of hot shards ignore the slots of those that do, or they would wait for up to a minute.
+
+## Results
+
+| Set-up | Before | After |
+|---|---|---|
+| The fleet: runs in which requests failed after the zone's loss | 2 of 2 | 0 of 2 |
+| The fleet: a repair's median; 90%, s | 256 MiB: 8.3, 7.4; 12.9, 10.8 | 128 MiB: 7.8, 9.1; 17.6, 16.3 |
+| ZONE_RESULTS |
+
+The fleet's rows compare dfe8f7e1 with 105f3bd8, which also has the changes to credits and to the choice of leaders, and ran on noisier hosts. So they do not show what this change gains by itself.
+
+**The cost:** on those machines, shards had two replicas for about twice as long for each byte. If requests stay at risk, each of a node's repairs takes up to a minute.
