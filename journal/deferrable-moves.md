@@ -30,7 +30,6 @@ A node's requests are at risk if they wait 50 ms for cores, disk and network tog
 |---|---|---|
 | The fleet: runs in which requests failed after the zone's loss | 2 of 2 | 0 of 2 |
 | The fleet: a repair's median; 90%, s | 256 MiB: 8.3, 7.4; 12.9, 10.8 | 128 MiB: 7.8, 9.1; 17.6, 16.3 |
-| ZONE_RESULTS |
 
 The fleet's rows compare dfe8f7e1 with 105f3bd8, which also has the changes to credits and to the choice of leaders, and ran on noisier hosts. So they do not show what this change gains by itself.
 

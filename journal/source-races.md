@@ -53,6 +53,8 @@ A shard took one action at a time, so one with a dead voter kept two live ones f
 
 A repair could also wait for the slots of other shards' moves. It now ignores those of moves that have lasted 5 s more than 32 MiB/s would take, except other repairs, which would pile up where all are slow. A hot shard's repair, which waited 6 s on the fleet, also ignores those of [deferrable ones](deferrable-moves.md).
 
+On the fleet, one repair's *target* was starved, and it never caught up. Placement now cancels such a move once it is that late, if it is not deferrable, and a healthy node can take the replica.
+
 A cancellation removes all of a shard's learners. So placement sends none while another move of the shard is useful, and leaves a stuck one to the leader's timeouts.
 
 **Tests:** `source_race_test.go` in `internal/shard/membership`, `scenario_source_race_test.go` in the simulation, and `repair_test.go` in placement. `TestEachVoterSeedsItsReplacementAcrossAChangeOfLeader` holds its snapshots for 4 s and counts their senders, so it now runs at cluster version 3.

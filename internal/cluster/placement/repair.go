@@ -91,8 +91,22 @@ func (p *planner) findCancelReason(s *shard) Reason {
 			p.findNode(move.From).isAvailable() && s.hasCurrentReplica(move.From) {
 			return ReasonNodeReturned
 		}
+		if p.hasStarvedTarget(s, move) {
+			return ReasonStuckMove
+		}
 	}
 	return ""
+}
+
+// hasStarvedTarget reports whether move is overdue at a node that has become starved, and a healthy one could take the replica.
+// A deferrable move is late on purpose, and its shard is quiet enough for such a node.
+func (p *planner) hasStarvedTarget(s *shard, move Action) bool {
+	to := p.findNode(move.To)
+	if !s.hasOverdueMove || move.IsDeferrable || s.FindReplicaOnNode(move.To).GetRole() != pb.Replica_ROLE_LEARNER || !to.isStarved() {
+		return false
+	}
+	other := p.getRepairTargets().findEquivalent(s, to)
+	return other != nil && !other.isStarved() && other.isHealthy()
 }
 
 func (s *Shard) hasCurrentReplica(id ids.NodeID) bool {

@@ -178,3 +178,19 @@ func TestNeitherOfTwoMovesIsCancelledForTheOther(t *testing.T) {
 		require.Empty(t, m.decide(), name)
 	}
 }
+
+func TestOverdueRepairLeavesAStarvedTargetOnlyForAHealthyOne(t *testing.T) {
+	for nodeCount, expected := range map[int][]Action{4: nil, 5: {{Kind: CancelMove, Shard: 2, Reason: ReasonStuckMove}}} {
+		m := newDegradedModel(nodeCount, 30_000)
+		m.beginRepair(t)
+		for _, n := range m.Nodes {
+			n.Load.CoreCount, n.Load.AvailableCoreCount = 4, map[bool]float64{false: 3, true: 1}[n.Id == m.Shards[0].Replicas[3].NodeId]
+		}
+		var actions []Action
+		for len(actions) == 0 && m.now < 2*time.Minute {
+			actions = m.decide()
+		}
+		require.Equal(t, expected, actions)
+		require.Greater(t, m.now, m.Shards[0].getOverdueDuration())
+	}
+}
