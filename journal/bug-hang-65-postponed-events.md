@@ -24,7 +24,7 @@
 
 ## What still waits
 
-A partition keeps 2 MiB of events and intents, so that one entry can report them. Then its writes wait as for a lock, as loads and range deletes always do. An intent whose coordinator had turned deadlines off settles after 12 s. A watch does not start in the partition, as no read of the locked keys does.
+A partition keeps 2 MiB of events and intents, so that one entry can report them. That is about 20,000 small writes: minutes for a section, but seconds for a hot counter. Then its writes wait as for a lock, as loads and range deletes always do. An intent without a deadline, after late commits, settles after 12 s. A watch does not start in the partition, as no read of the locked keys does.
 
 **Tests.** `TestWatchedPartitionServesWhileHomeIsUnavailable`, `TestWatchStartWaitsForPostponedEvents`, `TestPostponedEventsComeOnceAndInOrder`, `TestWritesWaitOnceTheirPartitionHasNoRoomForEvents` and `TestWatchOrdersTransactionsThroughOutagesOfHomes`. The last passed 30 seeds, which reported postponed events 77 times.
 

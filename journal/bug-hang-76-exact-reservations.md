@@ -26,7 +26,7 @@ The counter still paused for 12 s, which it did not in v0.5.0. A second model sh
 |---|---|
 | Withhold the value of a late commit | A program without contention would lose its value in every failover |
 | Shorten the lifetime of all attempts | An attempt that waits for locks, or runs on slow links, would never commit |
-| Always set a deadline | In an overload, or while clocks are disputed, every attempt would run twice. So one late commit turns deadlines off in its coordinator for 10 s. A home that fails in those still pauses the counter for 12 s |
+| Always set a deadline | In an overload, or while clocks are disputed, every attempt would run twice. So a late transaction starts again without one, and lasting lateness turns deadlines off in its coordinator for 10 s. A home that fails under such an attempt still pauses the counter for 12 s. At first one late commit sufficed, which every failover causes |
 | No clock at all | Not possible. Without the home, only time can show that the first attempt will not commit after the others |
 
 **Tests.** `TestUncontendedCounterOutlastsUnavailableHome`, `TestCommitAfterItsDeadlineGetsNewCounterValue`, `TestReadWaitsForCommitThatLaterIncrementHasPassed` and `TestCommitThatHasMissedItsDeadlineNeverApplies`.

@@ -18,10 +18,6 @@ const firstCheckInterval = 10 * time.Millisecond
 // After maxTimeRefusalCount refusals of its attempts' deadlines, a transaction's shards evidently disagree on the time.
 const maxTimeRefusalCount = 16
 
-// After a commit has missed its deadline, a coordinator's attempts accept none for lateCommitPeriod.
-// Otherwise slow links, an overload or disputed clocks would abort each of them.
-const lateCommitPeriod = 10 * time.Second
-
 // maxIntentBytes is half of a shard's table, so that a transaction's intents fit wherever its partitions lie.
 const maxIntentBytes = 16 << 20
 
@@ -48,6 +44,7 @@ type attempt struct {
 	sender     *sender
 	descriptor *pb.TxnAttempt
 	stage      attemptStage
+	startTime  time.Duration
 
 	// prepared has a summary of the last response of each part. It is nil for the home, and for a prepare in flight.
 	prepared               []*pb.Response
@@ -64,7 +61,7 @@ type attempt struct {
 func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
 
 func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
-	a := &attempt{transaction: t, sender: s, prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
+	a := &attempt{transaction: t, sender: s, startTime: s.Runtime.Elapsed(), prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
 		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
 		PriorityMicros: int64(t.priority), DeadlineMicros: int64(now.Add(pb.TxnAttemptLifetime)),
 	}}
@@ -83,7 +80,7 @@ func (a *attempt) sendPhase(request *pb.Request, receive func(*pb.Response)) {
 func (a *attempt) sendPrepare(index int) {
 	a.prepared[index] = nil
 	prepare := a.newPhase(index, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, NoWait: a.stage == stageTrying})
-	prepare.Phase.AcceptsCommitDeadline = a.sender.Runtime.Elapsed() >= a.sender.lateCommitPeriodEnd &&
+	prepare.Phase.AcceptsCommitDeadline = !a.hasMissedCommitDeadline && a.sender.lateCommits.acceptsDeadline(a.sender.Runtime.Elapsed()) &&
 		a.sender.GetClusterVersion().Allows(ids.FeatureCommitDeadlines)
 	a.sendPhase(&pb.Request{Txn: prepare}, func(response *pb.Response) { a.receivePrepared(index, response) })
 }
@@ -206,7 +203,8 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 		a.commitParts(participants, response.GetCommit())
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
 		if response.CommitDeadlineMicros != 0 {
-			a.sender.lateCommitPeriodEnd = a.sender.Runtime.Elapsed() + lateCommitPeriod
+			a.hasMissedCommitDeadline = true
+			a.sender.lateCommits.recordCommit(a.startTime, a.sender.Runtime.Elapsed())
 		}
 		a.restartTransaction(response)
 		return

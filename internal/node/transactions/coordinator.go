@@ -21,11 +21,12 @@ type Coordinator struct {
 type transaction struct {
 	plan
 	// generation is that of the client's route to the home.
-	generation       uint64
-	deadline         admission.Deadline
-	priority         ids.Timestamp
-	byteCount        int
-	timeRefusalCount int
+	generation              uint64
+	deadline                admission.Deadline
+	priority                ids.Timestamp
+	byteCount               int
+	timeRefusalCount        int
+	hasMissedCommitDeadline bool
 	// account has chargedBytes from the start to the response.
 	account      *budget.Account
 	chargedBytes int

@@ -13,12 +13,12 @@ type sender struct {
 	Options
 	counters *Counters
 	queue    *env.Queue
-	// windows and isSilentHome are nil unless the sender is a coordinator's.
-	windows             *windowTable
-	isSilentHome        map[ids.ShardID]bool
-	lateCommitPeriodEnd time.Duration
-	requests            []*pb.Request
-	handlers            []responseHandler
+	// windows, isSilentHome and lateCommits are zero unless the sender is a coordinator's.
+	windows      *windowTable
+	isSilentHome map[ids.ShardID]bool
+	lateCommits  lateCommits
+	requests     []*pb.Request
+	handlers     []responseHandler
 }
 
 type responseHandler struct {

@@ -1,0 +1,25 @@
+package transactions
+
+import "time"
+
+// A transaction whose commit has missed its deadline starts again without one. After a failover, that is all. But slow links,
+// an overload or disputed clocks would make every transaction run twice. So if an attempt that began after a late
+// commit is late too, its coordinator accepts no deadline for lateCommitPeriod.
+const lateCommitPeriod = 10 * time.Second
+
+// lateCommits is a coordinator's record of them. Its times are those of Runtime.Elapsed.
+type lateCommits struct {
+	// firstTime is that of the first one in the last lateCommitPeriod, or zero.
+	firstTime time.Duration
+	periodEnd time.Duration
+}
+
+func (l *lateCommits) recordCommit(attemptStart, now time.Duration) {
+	if l.firstTime == 0 || now-l.firstTime > lateCommitPeriod {
+		l.firstTime = now
+	} else if attemptStart > l.firstTime {
+		l.periodEnd = now + lateCommitPeriod
+	}
+}
+
+func (l *lateCommits) acceptsDeadline(now time.Duration) bool { return now >= l.periodEnd }
