@@ -14,4 +14,4 @@
 
 **Not built.** Children that vote before they have a store would need no pacing, but every part of a replica assumes a store.
 
-**With credits and home gateways**, the script failed once, with a gap of 6.9 s, on a machine whose load average was 100. Six further runs beside 7502f6a passed: the longest gap was 0.3 to 0.5 s in five and 3.1 s in one, against 0.3 to 0.6 s in five and 3.1 s in one. Neither long gap is traced.
+**With credits and home gateways**, the script failed once, with a gap of 6.9 s, on a machine whose load average was 100. Six further runs beside 7502f6a passed: the longest gap was 0.3 to 0.5 s in five and 3.1 s in one, against 0.3 to 0.6 s in five and 3.1 s in one. [LOAD-51](bug-load-51-pause-beside-lagging-follower.md) traces such gaps.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/node"
 )
 
@@ -121,4 +122,36 @@ func TestLargePutDoesNotStopWritesWhileCutoverAwaitsFollower(t *testing.T) {
 		s.Zero(s.failpointCounts[s.leader]["cutover.record.before"])
 		s.requireWritesWithin(promisedWritePause)
 	}, withBulkTables)
+}
+
+// The backlog exceeds the follower's memory for unapplied entries, and its flush lasts longer than the promised pause.
+func TestFollowerWithFullBacklogMemoryStillCompletesMajority(t *testing.T) {
+	const poolBytes = 512 << 10
+	runScenarios(t, nameVariants("from the log", "from a snapshot"), func(s *scenario, variant string) {
+		release := s.other.Stall("flush.write.before")
+		stop := s.startBulkWrites(s.leader)
+		s.RunFor(1500 * time.Millisecond)
+		stop()
+		s.follower.Kill()
+		for index := range 3 {
+			s.RunFor(time.Second)
+			start := s.Elapsed()
+			s.executeThrough(s.leader, NewPut(rightKey, fmt.Sprint(index)))
+			s.Less(s.Elapsed()-start, time.Second)
+		}
+		s.follower.Start()
+		if variant == "from a snapshot" {
+			s.Network.Isolate(s.other)
+			s.fillSegments(512 << 10)
+			s.waitForTruncation(s.other)
+			s.Network.Heal()
+			s.RunFor(time.Second)
+		}
+		release()
+		s.RunFor(2 * time.Second)
+		s.transferLeader(s.parentID, s.other)
+		s.requireValue(rightKey, "2")
+		s.Equal(variant == "from a snapshot", s.countSnapshots(s.other) > 0)
+	}, withShortLog, withNodeOptions(func(o *node.Options) { o.Storage.TableBytes = 128 << 10 }),
+		withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(poolBytes) }))
 }

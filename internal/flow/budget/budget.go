@@ -65,7 +65,7 @@ type Budget struct {
 	// Retries covers the replicas' retry tables. A leader holds a second copy of its own.
 	Retries *Pool
 	// UnappliedEntries covers the committed entries that wait for their stores, and a leader's writes from
-	// their fetch on. A replica without room takes no more. In Queues, a backlog could take that room and never drain.
+	// their fetch on. A leader without room takes no more, and other entries wait in the log. In Queues, a backlog could take that room and never drain.
 	UnappliedEntries *Pool
 	// Locks covers the replicas' tables of transactions, of which a leader holds a second copy. It fits both of the largest transaction.
 	Locks *Pool

@@ -88,12 +88,6 @@ type Append struct {
 	NeedsSync bool
 }
 
-// Committed is a run of entries to apply. Unless it is empty, NotifyApplied must follow.
-type Committed struct {
-	Entries   []*raftpb.Entry
-	responses []*raftpb.Message
-}
-
 // ConfirmedRead says that the state at Index is recent enough for the read with the given ID.
 type ConfirmedRead struct {
 	ID    uint64
@@ -212,7 +206,7 @@ func (g *Group) TakeOutput() *Output {
 			message.Responses = append(message.Responses, voteRequests...)
 			output.Append = g.describeAppend(message, ready.MustSync)
 		case raftpb.MsgStorageApply:
-			output.Committed = Committed{message.Entries, message.Responses}
+			output.Committed = newCommitted(message)
 		case raftpb.MsgSnap:
 			output.SnapshotTargets = append(output.SnapshotTargets, ids.ReplicaID(message.GetTo()))
 		default:
@@ -271,7 +265,7 @@ func (g *Group) SetApplied(applied Applied, changes []*raftpb.ConfChangeV2) {
 }
 
 // NotifyApplied reports that the entries of committed were applied, or that a snapshot overtook them.
-func (g *Group) NotifyApplied(committed Committed) { g.deliver(committed.responses) }
+func (g *Group) NotifyApplied(committed Committed) { g.deliver(committed.restoreResponses()) }
 
 // OfferSnapshot steps offer, a MsgSnap, for a snapshot that has been received.
 // If Raft takes it, the next Output's Append has HasSnapshot.

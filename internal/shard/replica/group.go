@@ -74,8 +74,7 @@ func (g *group) findNode(id ids.ReplicaID) ids.NodeID {
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
-		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.replica.applier.pendingAccount.HasRoom(0) &&
-			g.hasDiskSpaceFor(message)
+		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.hasDiskSpaceFor(message)
 }
 
 func (g *group) processReady() {
