@@ -67,3 +67,7 @@ A minority cuts over even without the space, which `TestKnownBugSplitTakesTheRes
 **A regression of the reservations.** A model tester aborted a copy split, and later split that shard by link. The old reservation counted
 again until the next tick, which aborted another shard's copy in 4 of 4 runs. A reservation now names its split.
 `TestSplitCountsUnwrittenCopyOfAnotherSplit` has that case.
+
+## At cluster version 4
+
+A model looked again, without building anything. A child could keep only its own results if each named its keys, but that adds a key to every result in memory and in the log, on the path of every write. A shared file must also pass through snapshots, merges, reinstatement and the scrub. Both remain untried.

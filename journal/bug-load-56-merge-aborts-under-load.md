@@ -10,7 +10,7 @@
 |---|---|---|
 | Before | 0 of 3 | 0.1 s |
 | 0.6 s, shared between the parents | 0 of 5 | 0.2 s |
-| 0.8 s, half for each parent | 2 of 2, but it aborts the test, whose load is on one parent | 0.9 and 1.0 s |
+| 0.8 s, half for each parent | 3 of 3, but it aborts the test, whose load is on one parent | 0.9 to 1.0 s |
 | 0.8 s, shared (chosen) | 3 of 3, in 9 to 12 s | 1.2 to 1.5 s, as in v0.5.0 |
 
 Slowing the writes, as a split does, was not built: a merge relieves no load, and should fail none. A merge still aborts if the disks cannot flush their backlog within 15 s.

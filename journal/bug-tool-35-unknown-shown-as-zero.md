@@ -15,8 +15,8 @@
 
 The minor finds are fixed too: the zone of times, the selection after a reload, the heat map's focus, a checksum on truncated keys, the order of right-to-left keys, and arrow keys in the plots.
 
-**Not done.** The history still has no count of failures: a request can fail in a client, a gateway or a leader, and most failures reach no replica. Past failures therefore show only as a lower rate.
+**Failures.** Most reach no replica, so the history at first had none. The node that a client has called now counts each attempt that ends as unknown, overloaded, unavailable or full, under its shard's keys, and a third plot shows them. Adding them to the p99 was rejected: a quick refusal would lower it. That costs a route lookup for each failed attempt, which was not timed. `TestLatencyHistoryCountsEachFailedRequestOnce` covers it. No node can count a request that never reached one.
 
 **Tests.** `test/monitoring/dashboard_unknown_test.go`, and `TestBegunSplitCompletesWhileSystemShardIsDown`. The checksum and the order of right-to-left keys have none.
 
-**Cost.** None on a request's path. `split list` makes a second call, so an outage that ends between the two goes unmentioned. While a node is down and not removed, every line is dotted, even if that node led nothing.
+**Cost.** None on a served request's path. `split list` makes a second call, so an outage that ends between the two goes unmentioned. While a node is down and not removed, every line is dotted, even if that node led nothing.

@@ -102,7 +102,7 @@ func (*fakeSource) GetLatencyHistory(_ context.Context, request *pb.GetLatencyHi
 	}
 	history := &pb.GetLatencyHistoryResponse{TimeMicros: time.Hour.Microseconds(), MissingNodeIds: []uint64{8}, ShardIds: []uint64{4}}
 	for start := 50 * time.Minute; start < time.Hour; start += 5 * time.Second {
-		history.Intervals = append(history.Intervals, &pb.LatencyInterval{StartMicros: start.Microseconds(), WriteCounts: counts})
+		history.Intervals = append(history.Intervals, &pb.LatencyInterval{StartMicros: start.Microseconds(), WriteCounts: counts, FailedWriteCount: 35})
 	}
 	return history, nil
 }

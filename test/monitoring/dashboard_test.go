@@ -79,6 +79,7 @@ func TestDashboardDuringOutage(t *testing.T) {
 		document.querySelectorAll("#busiest-shards tbody tr:last-child code"))`), "the range of right-to-left keys starts on the left")
 
 	page.waitForText("#plots", "Served requests/s at 01:00:00 UTC: writes at least 60,000", "p99 of served requests at 01:00:00 UTC: writes 32 ms (partial)")
+	page.waitForText("#plots", "Failed attempts/s at 01:00:00 UTC: writes at least 7")
 	page.waitForText("#history-notes", "did not answer: 8")
 	require.Equal(t, []any{"M600.0 0V100", "M300.0 0V100"},
 		page.evaluateScript(`["cutover", "event"].flatMap(name => [...document.querySelectorAll("figure:first-child ." + name)].map(e => e.getAttribute("d")))`))

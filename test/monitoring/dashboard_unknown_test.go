@@ -109,11 +109,11 @@ func TestDashboardMarksUnknownValues(t *testing.T) {
 	page := openPage(t, address, desktopWidth)
 	page.waitForText("#busiest-shards", "The load of 10 of 11 shards is unknown", "serving; degraded")
 	page.waitForText("#hot-partitions", "The load of 10 of 11 shards is unknown", "No partition of the other shards stands out.")
-	page.waitForText("#history-failures", "The requests that they fail are not in the plots.")
+	page.waitForText("#history-failures", "The p99 omits the requests that they fail.")
 	page.waitForText("#ended-splits tbody tr", "\tunknown")
 	page.waitForText("#heat-map .unmeasured", "3")
 	page.waitForText("#plots", "writes at least 60,000", "reads unknown")
-	require.Equal(t, []any{"write partial", "write partial"},
+	require.Equal(t, []any{"write partial", "write partial", "write partial"},
 		page.evaluateScript(`[...document.querySelectorAll("path.write, path.read")].filter(e => e.getAttribute("d")).map(e => e.getAttribute("class"))`))
 	require.Equal(t, "solid dashed", page.evaluateScript(`(cell => {
 		cell.classList.add("splitting");

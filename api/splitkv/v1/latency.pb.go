@@ -449,10 +449,13 @@ type LatencyInterval struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	StartMicros int64                  `protobuf:"varint,1,opt,name=start_micros,json=startMicros,proto3" json:"start_micros,omitempty"`
 	// Element i counts the served requests that took up to 125 µs * 2^(i/3). The last also has all slower ones.
-	WriteCounts   []uint64 `protobuf:"varint,2,rep,packed,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
-	ReadCounts    []uint64 `protobuf:"varint,3,rep,packed,name=read_counts,json=readCounts,proto3" json:"read_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteCounts []uint64 `protobuf:"varint,2,rep,packed,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
+	ReadCounts  []uint64 `protobuf:"varint,3,rep,packed,name=read_counts,json=readCounts,proto3" json:"read_counts,omitempty"`
+	// The attempts that nodes ended as unknown, or rejected as overloaded, unavailable or for a full disk. A client may have repeated them.
+	FailedWriteCount uint64 `protobuf:"varint,360,opt,name=failed_write_count,json=failedWriteCount,proto3" json:"failed_write_count,omitempty"`
+	FailedReadCount  uint64 `protobuf:"varint,361,opt,name=failed_read_count,json=failedReadCount,proto3" json:"failed_read_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LatencyInterval) Reset() {
@@ -506,6 +509,20 @@ func (x *LatencyInterval) GetReadCounts() []uint64 {
 	return nil
 }
 
+func (x *LatencyInterval) GetFailedWriteCount() uint64 {
+	if x != nil {
+		return x.FailedWriteCount
+	}
+	return 0
+}
+
+func (x *LatencyInterval) GetFailedReadCount() uint64 {
+	if x != nil {
+		return x.FailedReadCount
+	}
+	return 0
+}
+
 var File_api_splitkv_v1_latency_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_latency_proto_rawDesc = "" +
@@ -546,12 +563,14 @@ const file_api_splitkv_v1_latency_proto_rawDesc = "" +
 	"timeMicros\x122\n" +
 	"\x15complete_since_micros\x18\x03 \x01(\x03R\x13completeSinceMicros\x12(\n" +
 	"\x10missing_node_ids\x18\x04 \x03(\x04R\x0emissingNodeIds\x12\x1b\n" +
-	"\tshard_ids\x18\x05 \x03(\x04R\bshardIds\"x\n" +
+	"\tshard_ids\x18\x05 \x03(\x04R\bshardIds\"\xd4\x01\n" +
 	"\x0fLatencyInterval\x12!\n" +
 	"\fstart_micros\x18\x01 \x01(\x03R\vstartMicros\x12!\n" +
 	"\fwrite_counts\x18\x02 \x03(\x04R\vwriteCounts\x12\x1f\n" +
 	"\vread_counts\x18\x03 \x03(\x04R\n" +
-	"readCountsB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"readCounts\x12-\n" +
+	"\x12failed_write_count\x18\xe8\x02 \x01(\x04R\x10failedWriteCount\x12+\n" +
+	"\x11failed_read_count\x18\xe9\x02 \x01(\x04R\x0ffailedReadCountB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_latency_proto_rawDescOnce sync.Once

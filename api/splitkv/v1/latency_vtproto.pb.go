@@ -172,6 +172,8 @@ func (m *LatencyInterval) CloneVT() *LatencyInterval {
 	}
 	r := new(LatencyInterval)
 	r.StartMicros = m.StartMicros
+	r.FailedWriteCount = m.FailedWriteCount
+	r.FailedReadCount = m.FailedReadCount
 	if rhs := m.WriteCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -429,6 +431,12 @@ func (this *LatencyInterval) EqualVT(that *LatencyInterval) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FailedWriteCount != that.FailedWriteCount {
+		return false
+	}
+	if this.FailedReadCount != that.FailedReadCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -853,6 +861,20 @@ func (m *LatencyInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailedReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedReadCount))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.FailedWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedWriteCount))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ReadCounts) > 0 {
 		var pksize2 int
 		for _, num := range m.ReadCounts {
@@ -1081,6 +1103,12 @@ func (m *LatencyInterval) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.FailedWriteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedWriteCount))
+	}
+	if m.FailedReadCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedReadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2301,6 +2329,44 @@ func (m *LatencyInterval) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadCounts", wireType)
+			}
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedWriteCount", wireType)
+			}
+			m.FailedWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedReadCount", wireType)
+			}
+			m.FailedReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedReadCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3542,6 +3608,44 @@ func (m *LatencyInterval) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadCounts", wireType)
+			}
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedWriteCount", wireType)
+			}
+			m.FailedWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedWriteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedReadCount", wireType)
+			}
+			m.FailedReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedReadCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -28,11 +28,12 @@ const (
 // interval has the reads or the writes of one shard. It names keys and not the shard's
 // descendants, so a range's history needs no record of splits and merges.
 type interval struct {
-	shard   *pb.Shard
-	start   ids.Timestamp
-	endTime time.Duration
-	isWrite bool
-	counts  [bucketCount]atomic.Uint32
+	shard       *pb.Shard
+	start       ids.Timestamp
+	endTime     time.Duration
+	isWrite     bool
+	counts      [bucketCount]atomic.Uint32
+	failedCount atomic.Uint32
 }
 
 // ShardMeter has the open intervals of one replica. Its zero value is ready.
@@ -43,6 +44,8 @@ type history struct {
 	// intervals are in order of their creation. Their elements are never overwritten, so a copy of the slice is a snapshot.
 	intervals     []*interval
 	completeSince time.Duration
+	// failureMeters maps a shard's ID to a *ShardMeter, until one of its intervals expires.
+	failureMeters sync.Map
 }
 
 func findBucket(duration time.Duration) int {
@@ -92,12 +95,23 @@ func (h *history) addInterval(added *interval, now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for len(h.intervals) >= maxIntervalCount || len(h.intervals) > 0 && now-h.intervals[0].endTime > Retention {
+		h.failureMeters.Delete(h.intervals[0].shard.ShardID())
 		h.intervals, h.completeSince = h.intervals[1:], max(h.completeSince, h.intervals[0].endTime)
 	}
 	h.intervals = append(h.intervals, added)
 }
 
-// GetHistory returns what this node has served in the shards that overlapped span.
+// CountFailure records an attempt for shard that this node, its first, has failed.
+func (r *Recorder) CountFailure(shard *pb.Shard, isWrite bool, now time.Duration) {
+	meter, isFound := r.history.failureMeters.Load(shard.ShardID())
+	if !isFound {
+		meter, _ = r.history.failureMeters.LoadOrStore(shard.ShardID(), &ShardMeter{})
+	}
+	batch := Batch{recorder: r, meter: meter.(*ShardMeter), shard: shard, now: now}
+	batch.getInterval(isWrite).failedCount.Add(1)
+}
+
+// GetHistory returns what this node has served or failed in the shards that overlapped span.
 func (r *Recorder) GetHistory(span keys.Range, now time.Duration) *pb.GetLatencyHistoryResponse {
 	r.history.mutex.Lock()
 	intervals, completeSince := r.history.intervals, r.history.completeSince
@@ -107,10 +121,11 @@ func (r *Recorder) GetHistory(span keys.Range, now time.Duration) *pb.GetLatency
 		if now-stored.endTime <= Retention && stored.shard.Range().Overlaps(span) {
 			sum := sums.getOrCreate(int64(stored.start))
 			shardIDs[stored.shard.Id] = true
-			counts := sum.ReadCounts
+			counts, failedCount := sum.ReadCounts, &sum.FailedReadCount
 			if stored.isWrite {
-				counts = sum.WriteCounts
+				counts, failedCount = sum.WriteCounts, &sum.FailedWriteCount
 			}
+			*failedCount += uint64(stored.failedCount.Load())
 			for index := range counts {
 				counts[index] += uint64(stored.counts[index].Load())
 			}
@@ -129,6 +144,7 @@ func AddHistory(total, added *pb.GetLatencyHistoryResponse) {
 		sum := sums.getOrCreate(part.StartMicros)
 		addCounts(sum.WriteCounts, part.WriteCounts)
 		addCounts(sum.ReadCounts, part.ReadCounts)
+		sum.FailedWriteCount, sum.FailedReadCount = sum.FailedWriteCount+part.FailedWriteCount, sum.FailedReadCount+part.FailedReadCount
 	}
 	total.Intervals = sums.listInOrder()
 	total.ShardIds = slices.Compact(slices.Sorted(slices.Values(append(total.ShardIds, added.ShardIds...))))

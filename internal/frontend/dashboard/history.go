@@ -42,11 +42,13 @@ type history struct {
 type point struct {
 	Time int64 `json:"time"`
 	// IsPartial says that a node's requests may be missing. A rate is then a lower bound, and absent if that is zero.
-	IsPartial bool     `json:"isPartial,omitempty"`
-	WriteRate *float64 `json:"writeRate,omitempty"`
-	ReadRate  *float64 `json:"readRate,omitempty"`
-	WriteP99  float64  `json:"writeP99,omitempty"`
-	ReadP99   float64  `json:"readP99,omitempty"`
+	IsPartial        bool     `json:"isPartial,omitempty"`
+	WriteRate        *float64 `json:"writeRate,omitempty"`
+	ReadRate         *float64 `json:"readRate,omitempty"`
+	WriteFailureRate *float64 `json:"writeFailureRate,omitempty"`
+	ReadFailureRate  *float64 `json:"readFailureRate,omitempty"`
+	WriteP99         float64  `json:"writeP99,omitempty"`
+	ReadP99          float64  `json:"readP99,omitempty"`
 }
 
 type event struct {
@@ -145,15 +147,16 @@ func (h *history) addPoints(recorded *pb.GetLatencyHistoryResponse) {
 	for start := max(knownSince, 1000*h.StartTime) / step * step; start+step <= recorded.TimeMicros; start += step {
 		writes, reads := byStart[start].GetWriteCounts(), byStart[start].GetReadCounts()
 		isPartial := len(recorded.MissingNodeIds) > 0 || start < recorded.CompleteSinceMicros
-		getRate := func(counts []uint64) *float64 {
-			if count := latency.SumCounts(counts); count > 0 || !isPartial {
+		getRate := func(count uint64) *float64 {
+			if count > 0 || !isPartial {
 				return new(float64(count) / seconds)
 			}
 			return nil
 		}
 		h.Points = append(h.Points, point{
 			Time: (start + step) / 1000, IsPartial: isPartial,
-			WriteRate: getRate(writes), WriteP99: getP99(writes), ReadRate: getRate(reads), ReadP99: getP99(reads),
+			WriteRate: getRate(latency.SumCounts(writes)), WriteP99: getP99(writes), ReadRate: getRate(latency.SumCounts(reads)), ReadP99: getP99(reads),
+			WriteFailureRate: getRate(byStart[start].GetFailedWriteCount()), ReadFailureRate: getRate(byStart[start].GetFailedReadCount()),
 		})
 	}
 	if len(h.Points) > 0 && 1000*h.Points[0].Time < recorded.CompleteSinceMicros {

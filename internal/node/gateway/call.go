@@ -163,6 +163,9 @@ func (c *call) sendResponse(response *pb.Response) {
 	if response.SpreadReads && c.forwarder == 0 {
 		c.gateway.busyShards.MarkBusy(c.findRoute().GetShard().ShardID(), c.Request(), c.gateway.Runtime.Elapsed())
 	}
+	if response.Failure != nil {
+		c.countIfFailed(response)
+	}
 	response.Id, response.Routes, response.RelayAdvice = c.ID, c.routes, c.advice
 	c.responder.Respond(response)
 }

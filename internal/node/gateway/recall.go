@@ -70,7 +70,9 @@ func (l *localForward) recallCalls() {
 	}
 	for index := range l.recallable {
 		if c := l.recallable[index].Swap(nil); c != nil {
-			l.finishCall()
+			if l.finishCall(); c.forwarder == 0 && !c.isSystem {
+				c.gateway.Latency.CountFailure(l.local.View().Shard, l.flow.class.IsWrite(), c.gateway.Runtime.Elapsed())
+			}
 			c.responder.Respond(&pb.Response{Id: c.ID, Outcome: outcome, Failure: heldByFormerLeader})
 		}
 	}

@@ -31,3 +31,15 @@ func (c *call) recordFailureIfSlow(failure *pb.Failure) {
 	now := c.gateway.Runtime.Elapsed()
 	c.recordIfSlow(failure, 0, now, now)
 }
+
+// countIfFailed precedes a response with a failure. Only the client's own node counts it, and only if the request is not at fault.
+func (c *call) countIfFailed(response *pb.Response) {
+	reason := response.Failure.Reason
+	if c.forwarder != 0 || c.isSystem || response.Outcome != pb.Outcome_OUTCOME_UNKNOWN &&
+		reason != pb.Failure_REASON_OVERLOADED && reason != pb.Failure_REASON_UNAVAILABLE && reason != pb.Failure_REASON_DISK_FULL {
+		return
+	}
+	if route := c.findRoute(); route != nil {
+		c.gateway.Latency.CountFailure(route.Shard, c.isWrite(), c.gateway.Runtime.Elapsed())
+	}
+}

@@ -86,6 +86,7 @@ function renderPlots() {
   setContent("plots", latest ? [
     createPlot("Served requests/s", "Rate", createLinearAxis, describeRate),
     createPlot("p99 of served requests", "P99", createLogarithmicAxis, describeLatency),
+    createPlot("Failed attempts/s", "FailureRate", createLinearAxis, describeRate),
   ] : []);
 }
 

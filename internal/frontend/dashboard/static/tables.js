@@ -60,7 +60,7 @@ export function renderTables(state, nodes, shards) {
     [createTable([], unavailableShards.length ? "Unknown for the shards that do not serve. No other is splitting." : "No split is running.")]);
 
   setContent("history-failures", unavailableShards.length || shards.some((shard) => shard.saturated) ?
-    [createProblem("Some of the cluster's shards are unavailable or saturated. The requests that they fail are not in the plots.")] : []);
+    [createProblem("Some of the cluster's shards are unavailable or saturated. The p99 omits the requests that they fail.")] : []);
 
   const unknownCount = shards.filter((shard) => shard.writeRate === null).length;
   const createUnknownLoadNotes = () => (unknownCount ?
