@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
 // A follower needs a third of a leader's CPU, so the starved voter keeps up until it leads.
@@ -35,4 +36,28 @@ func TestStarvedVoterLeadsNoChild(t *testing.T) {
 	s.RunFor(duration)
 	require.Zero(t, s.slowTime, "a write was slow after the split, and %d are pending", s.pendingCount)
 	require.NotContains(t, []string{s.FindLeader("p000#").Name, s.FindLeader("p399#").Name}, starved.Name)
+}
+
+// serializeFetches makes each machine finish one fetch per fetchInterval, as a process that is starved of CPU does.
+func (s *scenario) serializeFetches(fetchInterval time.Duration) {
+	busyUntil := map[*Machine]time.Duration{}
+	s.OnEachFailpoint(nil, "fetch.after", func(m *Machine, _ string) {
+		busyUntil[m] = max(busyUntil[m], s.Elapsed()) + fetchInterval
+		m.running.process.Sleep(busyUntil[m] - s.Elapsed())
+	})
+}
+
+// No write may expire while its fetch waits, which would discard the fetch. See journal/bug-surge-7-starved-voters.md.
+func TestStarvedVotersServeNearTheirCapacity(t *testing.T) {
+	t.Parallel()
+	const fetchInterval, warmUpDuration, duration = 400 * time.Millisecond, 7 * time.Second, 12 * time.Second
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(21), withUniformDisks})
+	s.serializeFetches(fetchInterval)
+	initialTerm, load := s.FindRoute(leftKey).Term, s.startSurge(4000, 10*time.Second)
+	s.RunFor(warmUpDuration)
+	clear(load.outcomeCounts)
+	s.RunFor(duration)
+	goodput := float64(load.outcomeCounts[pb.Outcome_OUTCOME_APPLIED]) / duration.Seconds()
+	capacity := writepipeline.MaxFetchCalls / fetchInterval.Seconds()
+	require.GreaterOrEqual(t, goodput, 0.75*capacity, "%d changes of term", s.FindRoute(leftKey).Term-initialTerm)
 }

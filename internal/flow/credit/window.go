@@ -38,7 +38,11 @@ func GetWriteCost(size int) int { return 1 + size/bytesPerCost }
 
 // InitialPool is the credit of one sender's flows to one node until their first replies. They
 // share it, so that the children of a split do not multiply it. The zero InitialPool is unused.
-type InitialPool struct{ usedCost int }
+type InitialPool struct {
+	usedCost int
+	// timedOutCost is the sum of the flows' RecordTimeout since the last reply to any of them.
+	timedOutCost int
+}
 
 // NewWindow returns the Window of a new flow, which may fill the pool up to initialCost.
 func (p *InitialPool) NewWindow(initialCost int) Window {
@@ -48,8 +52,9 @@ func (p *InitialPool) NewWindow(initialCost int) Window {
 // Window is a sender's account of one flow.
 type Window struct {
 	inFlightCost, creditCost, initialCost int
-	// pool is nil from the first reply on.
-	pool *InitialPool
+	pool                                  *InitialPool
+	// hasReply means that the flow no longer uses pool.
+	hasReply bool
 }
 
 // ExpectBacklog precedes requests that have waited for another leader's credit. All senders then have
@@ -59,8 +64,8 @@ func (w *Window) ExpectBacklog() { w.initialCost = min(w.initialCost, backlogIni
 // GetFreeCost returns the unused credit. While it is positive, a request of any cost
 // may be sent, so an idle flow can always send one.
 func (w *Window) GetFreeCost() int {
-	if w.pool != nil {
-		return max(w.creditCost-w.inFlightCost, w.initialCost-w.pool.usedCost)
+	if !w.hasReply {
+		return max(w.creditCost-w.inFlightCost, w.initialCost-w.pool.usedCost-w.pool.timedOutCost)
 	}
 	return w.creditCost - w.inFlightCost
 }
@@ -73,15 +78,22 @@ func (w *Window) GetInFlightCost() int { return w.inFlightCost }
 
 // AddInFlight counts requests that are sent, or with a negative cost, that have ended.
 func (w *Window) AddInFlight(cost int) {
-	if w.inFlightCost += cost; w.pool != nil {
+	if w.inFlightCost += cost; !w.hasReply {
 		w.pool.usedCost += cost
 	}
 }
 
 // SetCredit takes the credit of a reply, which is zero if the reply states none.
 func (w *Window) SetCredit(cost int) {
-	if w.pool != nil {
+	if !w.hasReply {
 		w.pool.usedCost -= w.inFlightCost
 	}
-	w.creditCost, w.pool = cmp.Or(cost, InitialCost), nil
+	w.creditCost, w.hasReply, w.pool.timedOutCost = cmp.Or(cost, InitialCost), true, 0
+}
+
+// RecordTimeout withholds the credit of requests that their sender gives up, except for burstCost, until the next reply.
+// They still take the receiver's CPU, and one that answers nothing would otherwise get a window for each timeout.
+func (w *Window) RecordTimeout(cost int) {
+	w.creditCost = max(w.creditCost-cost, min(w.creditCost, burstCost))
+	w.pool.timedOutCost += cost
 }

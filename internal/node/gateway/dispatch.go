@@ -154,7 +154,7 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 		shard := route.Shard.ShardID()
 		count := min(len(calls), g.searches.getRoom(shard, now))
 		unsent := g.forwarder.sendWithoutCredit(node, route, calls[:count])
-		g.searches.countCalls(shard, count-len(unsent), now)
+		g.searches.countCalls(shard, count-len(unsent), g.forwarder.getRoundTrip(node), now)
 		if len(unsent) == 0 {
 			return calls[count:]
 		}

@@ -21,9 +21,10 @@ const (
 
 // A forward costs its receiver about as much as serving a request. So a flow sends at most one in each quarter of its latency,
 // between minSpacing and maxSpacing. A busy leader answers later, and thus gets larger forwards. See journal/credits.md.
+// One that is starved of CPU gets one in each eighth of its latency, up to maxSlowSpacing and a small part of the calls' timeout.
 const (
-	spacingDivisor         = 4
-	minSpacing, maxSpacing = 2 * time.Millisecond, 8 * time.Millisecond
+	spacingDivisor, slowSpacingDivisor, timeoutSpacingDivisor = 4, 8, 64
+	minSpacing, maxSpacing, maxSlowSpacing                    = 2 * time.Millisecond, 8 * time.Millisecond, 128 * time.Millisecond
 )
 
 type flowKey struct {
@@ -127,9 +128,13 @@ func countForwardable(calls []replica.Call, freeCost int) (count int) {
 }
 
 // getNextSendTime returns a multiple of a power of two times minSpacing, so that different flows share frames and timers.
-func getNextSendTime(latency, now time.Duration) time.Duration {
-	for spacing := maxSpacing; spacing >= minSpacing; spacing /= 2 {
-		if spacing <= latency/spacingDivisor {
+func (f *flow) getNextSendTime(timeout, now time.Duration) time.Duration {
+	limit := min(f.latency/spacingDivisor, maxSpacing)
+	if f.hasLackedCredit { // Otherwise the leader may only be distant.
+		limit = max(limit, min(f.latency/slowSpacingDivisor, timeout/timeoutSpacingDivisor))
+	}
+	for spacing := maxSlowSpacing; spacing >= minSpacing; spacing /= 2 {
+		if spacing <= limit {
 			return now.Truncate(spacing) + spacing
 		}
 	}
@@ -147,13 +152,20 @@ func (f *flow) recordBacklog() {
 func (f *flow) lacksCredit() bool { return f.hasBacklog() && f.window.GetFreeCost() <= 0 }
 
 func (f *flow) takeCredit(calls []replica.Call, now time.Duration) batch {
-	f.nextSendTime = getNextSendTime(f.latency, now)
+	f.nextSendTime = f.getNextSendTime(calls[0].GetDeadline().Timeout, now)
 	for _, c := range calls {
 		f.window.AddInFlight(int(c.(*call).cost))
 	}
 	taken := batch{calls: slices.Clip(calls), flow: f, inFlightCost: f.window.GetInFlightCost(), offeredCount: max(f.offeredCount, 0)}
 	f.offeredCount -= taken.offeredCount
 	return taken
+}
+
+// recordTimeout follows a call of the batch that is given up unanswered. It skips nil.
+func (b *batch) recordTimeout(abandoned replica.Call) {
+	if b.flow != nil && abandoned != nil {
+		b.flow.window.RecordTimeout(int(abandoned.(*call).cost))
+	}
 }
 
 // returnCredit follows the end of one of the batch's calls. It skips nil.

@@ -55,6 +55,8 @@ type forwardPeer struct {
 	probes                  probeState
 	// silenceProbeTime is when checkSilence last asked for a reply.
 	silenceProbeTime time.Duration
+	// nextQueryTime is when queryRoute may next ask it.
+	nextQueryTime time.Duration
 }
 
 func (f *forwarder) getPeerLocked(node ids.NodeID) *forwardPeer {
@@ -255,7 +257,7 @@ func (f *forwarder) expire() {
 	var queries []routeQuery
 	f.abandon(func(pending *forward) bool {
 		peer := f.peers[pending.node]
-		if f.isSilent(pending, now) {
+		if f.isSilent(pending, now-peer.probes.getExpectedDelay()) {
 			peer.suspectUntil = now + suspectDuration
 		}
 		// A node that is only busy answers the probe before it becomes suspect.
@@ -263,6 +265,9 @@ func (f *forwarder) expire() {
 			silent = append(silent, pending.node)
 		}
 		if now-pending.time > forwardTimeout {
+			for _, abandoned := range pending.calls {
+				pending.recordTimeout(abandoned)
+			}
 			return true
 		}
 		// After a split, the calls of one forward belong to different shards.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -38,7 +39,21 @@ func (g *Gateway) addRouteQuery(queries []routeQuery, query routeQuery) []routeQ
 // A slow leader names its successor only after the rest of its backlog.
 func (g *Gateway) queryRoute(late routeQuery) {
 	others := slices.DeleteFunc(slices.Clone(late.route.Shard.Replicas), func(member *pb.Replica) bool { return member.NodeID() == late.node })
-	g.requestRoutes(others[g.Runtime.Uint64()%uint64(len(others))].NodeID(), late.route.Shard)
+	if node := others[g.Runtime.Uint64()%uint64(len(others))].NodeID(); g.forwarder.claimRouteQuery(node, g.Runtime.Elapsed()) {
+		g.requestRoutes(node, late.route.Shard)
+	}
+}
+
+// claimRouteQuery paces the queries to a node whose round trips exceed probeInterval, as claimProbe does.
+func (f *forwarder) claimRouteQuery(node ids.NodeID, now time.Duration) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	peer := f.getPeerLocked(node)
+	if now < peer.nextQueryTime {
+		return false
+	}
+	peer.nextQueryTime = now + peer.probes.roundTrip.Truncate(probeInterval)
+	return true
 }
 
 // requestRoutes asks node for its routes in the range of shard.

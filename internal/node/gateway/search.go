@@ -8,7 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// In each pollInterval, only maxSearchCalls of a shard go to members that are not
+// In each pollInterval, or in a longer round trip, only maxSearchCalls of a shard go to members that are not
 // known to lead it. Their responses name the leader. All the others would only be
 // sent back, by the nodes that are busy with the election.
 const maxSearchCalls = 16
@@ -34,12 +34,12 @@ func (l *searchLimiter) getRoom(shard ids.ShardID, now time.Duration) int {
 	return maxSearchCalls
 }
 
-func (l *searchLimiter) countCalls(shard ids.ShardID, count int, now time.Duration) {
+func (l *searchLimiter) countCalls(shard ids.ShardID, count int, roundTrip, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	current := l.searches[shard]
 	if now >= current.endTime {
-		current = search{endTime: now + pollInterval}
+		current = search{endTime: now + max(pollInterval, roundTrip)}
 	}
 	current.callCount += count
 	l.searches[shard] = current

@@ -25,11 +25,17 @@ var unreachable = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "t
 
 // probeState describes the probes of one peer.
 type probeState struct {
-	nextTime, roundTrip time.Duration
-	unansweredCount     int
+	nextTime, nextSendTime, roundTrip time.Duration
+	unansweredCount                   int
 }
 
-// claimProbe reports whether the caller must send a probe.
+// getExpectedDelay returns by how much longer than a healthy peer this one may stay silent.
+func (p *probeState) getExpectedDelay() time.Duration {
+	return 2 * p.roundTrip.Truncate(probeInterval/4)
+}
+
+// claimProbe reports whether the caller must send a probe. A peer gets at most one in each of its round trips,
+// since those of all gateways could take a starved node's whole CPU. The others only count as sent.
 func (p *probeState) claimProbe(now time.Duration) bool {
 	if now < p.nextTime {
 		return false
@@ -38,6 +44,10 @@ func (p *probeState) claimProbe(now time.Duration) bool {
 		p.unansweredCount = 0
 	}
 	p.nextTime, p.unansweredCount = now+probeInterval, p.unansweredCount+1
+	if now < p.nextSendTime {
+		return false
+	}
+	p.nextSendTime = now + p.roundTrip
 	return true
 }
 
@@ -54,12 +64,24 @@ func (r *reachabilityCheck) measureSilence(node ids.NodeID) time.Duration {
 	if probes.claimProbe(r.now) {
 		r.dueNodes = append(r.dueNodes, node)
 	}
-	return time.Duration(probes.unansweredCount-1)*probeInterval - 2*probes.roundTrip.Truncate(probeInterval/4)
+	return time.Duration(probes.unansweredCount-1)*probeInterval - probes.getExpectedDelay()
+}
+
+// getRoundTrip returns that of the last probe of node, or of a faster forward since.
+func (f *forwarder) getRoundTrip(node ids.NodeID) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.getPeerLocked(node).probes.roundTrip
 }
 
 // isUnreachable reports whether c should return to its client, because its leader or every member of its shard is silent.
 func (r *reachabilityCheck) isUnreachable(c *call, route *pb.Route) bool {
 	if c.Generation == 0 || c.forwarder != 0 || r.now-c.arrival < probeInterval {
+		return false
+	}
+	// The other members need no probe while the leader answers.
+	if leader := r.forwarder.peers[ids.NodeID(route.GetLeaderNodeId())]; leader != nil && leader.replyTime != 0 &&
+		r.now-leader.replyTime < probeInterval+leader.probes.getExpectedDelay() {
 		return false
 	}
 	const noOtherMember = time.Duration(math.MaxInt64)
@@ -109,7 +131,7 @@ func (f *forwarder) failUnreachableCalls() {
 		for _, pending := range silent {
 			for index, element := range pending.calls {
 				if c, isPending := element.(*call); isPending && c.isRepeatable() && r.isUnreachable(c, c.findRoute()) {
-					pending.takeCall(index)
+					pending.recordTimeout(pending.takeCall(index))
 					failed = append(failed, c)
 				}
 			}

@@ -39,6 +39,8 @@ type Progress struct {
 	Applied, Commit, Last ids.Index
 	// MatchSum is the sum of the followers' match indexes, which rises while one catches up.
 	MatchSum ids.Index
+	// FetchCount rises with each read for writes that ends, even if those have expired.
+	FetchCount int
 	// WaitCause is what unproposed writes wait for, if any do.
 	WaitCause StallCause
 	// IsAwaitingLog means that the store is idle, because the leader's log has not synced the next committed entry.
@@ -70,7 +72,8 @@ func (d *StallDetector) Tick(progress Progress) {
 		d.cause = progress.WaitCause
 	}
 	isCatchingUp := d.cause == QuorumStall && progress.MatchSum != d.last.MatchSum
-	if d.tickCount++; d.cause == NoStall || progress.Applied != d.last.Applied || isCatchingUp || hasCommitted || hasSynced {
+	hasFetched := d.cause == FetchStall && progress.FetchCount != d.last.FetchCount
+	if d.tickCount++; d.cause == NoStall || hasFetched || progress.Applied != d.last.Applied || isCatchingUp || hasCommitted || hasSynced {
 		d.tickCount, d.extensionTicks = 0, 0
 	}
 	if progress.IsAwaitingLog {

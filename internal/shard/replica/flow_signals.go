@@ -54,6 +54,8 @@ func (s *flowSignals) recordResources(resources signals.Resources, coreCount flo
 	var millicores int64
 	if resources.HasNoIdleCore() {
 		millicores = max(int64(1000*coreCount*resources.CPUUtilization), 1)
+	} else if signals.LacksCores(resources.CoreUtilization, resources.RunQueueDelay) { // Other processes leave it little.
+		millicores = int64(1000 * coreCount * resources.AvailableCPUShare)
 	}
 	s.saturatedMillicores.Store(millicores)
 }

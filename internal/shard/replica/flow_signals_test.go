@@ -26,4 +26,6 @@ func TestServiceHasTheCoresThatASaturatedProcessGets(t *testing.T) {
 	require.InDelta(t, 2, r.GetService(true).SaturatedCoreCount, 0.01)
 	r.flowSignals.recordResources(signals.Resources{CPUUtilization: 0.5, CoreUtilization: 0.5}, 4)
 	require.Zero(t, r.GetService(true).SaturatedCoreCount)
+	r.flowSignals.recordResources(signals.Resources{CPUUtilization: 0.1, CoreUtilization: 1, AvailableCPUShare: 0.25, RunQueueDelay: time.Second}, 4)
+	require.InDelta(t, 1, r.GetService(true).SaturatedCoreCount, 0.01)
 }

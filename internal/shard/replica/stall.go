@@ -18,6 +18,7 @@ const stalledSyncTime = time.Second
 func (l *leader) checkProgress() {
 	r := l.replica
 	progress := leadership.Progress{Applied: r.applied.Entry.Index, Commit: l.group.commit, Last: l.group.lastIndex, WaitCause: l.getWaitCause()}
+	progress.FetchCount = l.writes.GetFinishedFetchCount()
 	for _, member := range r.applied.Shard.Replicas {
 		if progress.Commit < progress.Last && member.IsVoter() {
 			progress.MatchSum += min(l.followers.getProgress(member.ReplicaID()).Match, progress.Commit)

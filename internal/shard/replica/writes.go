@@ -117,7 +117,7 @@ func (w *writePipeline) startFetches() {
 		if w.HasLargeBacklog() {
 			popWrites, isLarge = w.queue.PopSmall, false
 		}
-		calls, size, expired := popWrites(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
+		calls, size, expired := popWrites(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now+w.GetFetchMargin(w.queue.GetDelay(l.now)))
 		if len(calls)+len(expired) == 0 {
 			return
 		}
@@ -174,6 +174,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.Fetch
 			case l.closed:
 				reroute(w.CancelFetch(f))
 			default:
+				w.RecordFetchLatency(f, r.shared.Runtime.Elapsed())
 				w.queue.Requeue(w.FinishFetch(f))
 				w.rerouteReclassified()
 			}

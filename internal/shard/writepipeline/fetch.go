@@ -20,7 +20,10 @@ const (
 	// shares one, or after slowFetchDuration, so that a slow one delays no other write.
 	minParallelFetchCalls = 16
 	slowFetchDuration     = time.Millisecond / 2
-	maxRunningFetches     = 16
+	// Fetches that take maxFetchLatency mostly wait for each other, and their writes would expire. So each
+	// halves the number that may run, down to minRunningFetches, and each faster one adds one.
+	minRunningFetches, maxRunningFetches = 2, 16
+	maxFetchLatency                      = admission.MaxWait / 4
 	// maxFetchWait counts from the start of the oldest fetch, so a stuck one delays only one entry.
 	maxFetchWait = time.Millisecond
 	// maxUnevaluatedCalls and maxUnevaluatedBytes bound what has left the admission queue.
@@ -71,7 +74,7 @@ func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Durat
 		return false
 	}
 	return p.runningCount == 0 ||
-		p.runningCount < maxRunningFetches && (waitingCount >= minParallelFetchCalls || waitDuration > slowFetchDuration)
+		p.runningCount < maxRunningFetches-p.withheldFetchCount && (waitingCount >= minParallelFetchCalls || waitDuration > slowFetchDuration)
 }
 
 func (p *Pipeline[C]) getUnevaluatedLimit() int {
@@ -127,6 +130,28 @@ func (p *Pipeline[C]) getFetchDeadline() time.Duration {
 // HasFetchThrough reports whether a fetch is left that began while the applied index was at most index.
 func (p *Pipeline[C]) HasFetchThrough(index ids.Index) bool {
 	return len(p.fetches) > 0 && p.fetches[0].startIndex <= index
+}
+
+// RecordFetchLatency precedes FinishFetch.
+func (p *Pipeline[C]) RecordFetchLatency(f *Fetch[C], now time.Duration) {
+	p.finishedFetchCount++
+	if p.fetchLatency = now - f.startTime; p.fetchLatency < maxFetchLatency {
+		p.withheldFetchCount = max(p.withheldFetchCount-1, 0)
+	} else {
+		p.withheldFetchCount = maxRunningFetches - max((maxRunningFetches-p.withheldFetchCount)/2, minRunningFetches)
+	}
+}
+
+// GetFinishedFetchCount returns the number of calls of RecordFetchLatency.
+func (p *Pipeline[C]) GetFinishedFetchCount() int { return p.finishedFetchCount }
+
+// GetFetchMargin returns how much time a write must have left to be worth a slow fetch. Behind a standing queue, the oldest writes
+// would all expire during theirs. queueDelay bounds the result, so that one slow fetch causes no refusals once the queue is short.
+func (p *Pipeline[C]) GetFetchMargin(queueDelay time.Duration) time.Duration {
+	if p.fetchLatency < maxFetchLatency {
+		return 0
+	}
+	return min(2*p.fetchLatency, queueDelay)
 }
 
 // FinishFetch makes f ready for evaluation, and returns the calls that it had no room for.

@@ -38,17 +38,20 @@ const (
 type Pipeline[C any] struct {
 	evaluator *kv.Evaluator
 	// fetches are running or unevaluated, in order of their start.
-	fetches          []*Fetch[C]
-	runningCount     int
-	unevaluatedCalls int
-	unevaluatedBytes int
-	reclassified     []C
-	proposals        []*Proposal[C] // in log order
-	conflictBytes    int            // the sum over proposals
-	needsEntry       bool
-	pacer            entryPacer
-	isDiskContended  bool
-	compressionEnd   ids.Timestamp
+	fetches      []*Fetch[C]
+	runningCount int
+	// fetchLatency is that of the last fetch, with its waits. withheldFetchCount lowers maxRunningFetches.
+	fetchLatency                           time.Duration
+	withheldFetchCount, finishedFetchCount int
+	unevaluatedCalls                       int
+	unevaluatedBytes                       int
+	reclassified                           []C
+	proposals                              []*Proposal[C] // in log order
+	conflictBytes                          int            // the sum over proposals
+	needsEntry                             bool
+	pacer                                  entryPacer
+	isDiskContended                        bool
+	compressionEnd                         ids.Timestamp
 
 	unapplied      []entrySize // in log order
 	unappliedBytes int
