@@ -285,6 +285,15 @@ func TestHotLeadersThenReplicasMoveToIdleNodes(t *testing.T) {
 	require.Equal(t, 5, c.commandCount, "two splits, which the model declines, one transfer and the moves")
 }
 
+func TestNewLeaderRelievesWithoutWaitingForItsDeadPredecessor(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 6, shardCount: 12})
+	dead := c.getSystemLeader()
+	hot := c.shards.values[slices.IndexFunc(c.shards.values, func(s *modelShard) bool { return s.descriptor.FindReplicaOnNode(dead.service.selfID) == nil })]
+	c.kill(dead)
+	hot.writesPerSecond, c.hotShards = 120_000, []*modelShard{hot}
+	c.waitUntil("relief sends a command", liveTimeout-time.Second, func() bool { return c.commandCount > 0 })
+}
+
 func TestPinnedShardKeepsItsLeaderAcrossSystemLeaders(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 6})
 	for _, s := range c.shards.values[1:] {

@@ -153,16 +153,33 @@ func (l *leader) scheduleRound() {
 
 func (l *leader) runRound() {
 	now := l.service.getElapsed()
-	if !l.isReady() || !l.isViewComplete(now) {
+	if !l.isReady() || !l.isViewComplete(now) && !l.canRelieve(now) {
 		return
 	}
 	l.nextRoundTime = now + roundInterval
-	l.dropExpiredPins()
-	l.registry.publishHealth(now)
-	l.recordSuspectNodes(now)
+	if l.isViewComplete(now) {
+		l.dropExpiredPins()
+		l.registry.publishHealth(now)
+		l.recordSuspectNodes(now)
+	}
 	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
 		l.execute(action)
 	}
+}
+
+// canRelieve reports whether most nodes have reported. A leader is usually new because a node has died,
+// and a backlog grows while it waits for that node's report.
+func (l *leader) canRelieve(now time.Duration) bool {
+	const minDelay = time.Second
+	surplusCount := 0
+	for _, m := range l.registry.members {
+		if m.isSynchronized {
+			surplusCount++
+		} else if m.State != pb.Node_STATE_REMOVED {
+			surplusCount--
+		}
+	}
+	return now-l.startTime >= minDelay && surplusCount > 0
 }
 
 // removeUnusedIDs removes the nodes that earlier processes of join's sender registered and never became.
@@ -191,6 +208,7 @@ func (l *leader) isViewComplete(now time.Duration) bool {
 func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 	cluster := &placement.Cluster{
 		Frozen:      l.settings.AutomationFrozen,
+		IsPartial:   !l.isViewComplete(now),
 		Merge:       l.service.options.Config.Merge,
 		Replication: l.settings.Replication,
 		Nodes:       make([]placement.Node, len(l.registry.members)),

@@ -5,16 +5,17 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
 	// A starved node has recovered once it gets minRecoveredCPUShare of what a healthy one does.
 	minRecoveredCPUShare = 0.75
-	// A hypervisor mostly takes cores for seconds. A follower that no majority needs
-	// is worth a copy only after hotMoveDelay of starvation, or after quietMoveDelay unless its shard is hot.
-	hotMoveDelay, quietMoveDelay = 10 * time.Second, time.Minute
+	// A hypervisor mostly takes cores for seconds. So the leader of a quiet shard, and a hot shard's follower that
+	// no majority needs, leave only after shortRecoveryTimeout, and a quiet shard's replica after longRecoveryTimeout.
+	shortRecoveryTimeout, longRecoveryTimeout = 10 * time.Second, time.Minute
+	// Here a shard is hot if its leader has minHotMeanShare of a node's mean work. Any shard is much of a starved node's capacity.
+	minHotMeanShare = 0.25
 )
 
 // updateStarvation sets starvedCPUShare and starvedDuration of each node, and needsStarvedFollower of each shard.
@@ -72,15 +73,29 @@ func (n *Node) isStarved() bool { return n.starvedCPUShare > 0 }
 // getCPUShare returns what a core of n can serve, relative to one of a healthy node.
 func (n *Node) getCPUShare() float64 { return cmp.Or(n.starvedCPUShare, 1) }
 
-// mayRecoverInTime reports whether the overloaded node is starved, but not for long enough to move its replica of s.
-func (n *node) mayRecoverInTime(s *shard) bool {
-	switch {
-	case !n.isStarved() || n.overload.resource != pb.Resource_RESOURCE_CPU:
-		return false
-	case s.getWorkOn(n)[requestCost] < minHotShare*n.overload.capacity:
-		return n.starvedDuration < quietMoveDelay
+// getMeanWork returns the work of a healthy node if all available ones shared total by their CPU.
+func getMeanWork(total work, availableCount int, totalCPUShare float64) (mean work) {
+	mean.addMultiple(total, 1/float64(max(availableCount, 1)))
+	if totalCPUShare > 0 {
+		mean[requestCost] = total[requestCost] / totalCPUShare
 	}
-	return s.leader != n && !s.needsStarvedFollower && n.starvedDuration < hotMoveDelay
+	return mean
+}
+
+// isQuietOnStarvedNode reports whether s is a small part of the mean work, and the overloaded node n lacks CPU by starvation.
+func (r *reliefRound) isQuietOnStarvedNode(s *shard, n *node) bool {
+	return n.getFairShare(n.overload.resource) < 1 && s.leaderWork[requestCost] < minHotMeanShare*r.mean[requestCost]
+}
+
+// awaitsRecovery reports whether the overloaded node n is starved, but not for long enough to justify an action of kind on s.
+func (r *reliefRound) awaitsRecovery(s *shard, n *node, kind Kind) bool {
+	switch isQuiet := r.isQuietOnStarvedNode(s, n); {
+	case isQuiet && kind == TransferLeader:
+		return n.starvedDuration < shortRecoveryTimeout && !n.needsUrgentMoves()
+	case isQuiet:
+		return n.starvedDuration < longRecoveryTimeout
+	}
+	return n.getFairShare(n.overload.resource) < 1 && s.leader != n && !s.needsStarvedFollower && n.starvedDuration < shortRecoveryTimeout
 }
 
 // compareCPUShares ranks healthy nodes first, and then starved ones by their CPU.

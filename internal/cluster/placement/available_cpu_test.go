@@ -47,7 +47,7 @@ func TestStarvedNodeWithMeanWorkIsRelieved(t *testing.T) {
 		m.addShard(5000, 1+index%6, 1+(index+1)%6, 1+(index+2)%6)
 	}
 	require.Greater(t, m.getPeakDemand(), 1.4)
-	actions := m.run(t, quietMoveDelay-time.Second)
+	actions := m.run(t, longRecoveryTimeout-time.Second)
 	require.Less(t, m.getPeakDemand(), 1.0)
 	require.Zero(t, countActions(actions, MoveReplica), "quiet shards moved before the starvation had lasted")
 	m.run(t, 5*time.Second)
@@ -61,10 +61,36 @@ func TestHotFollowersLeaveStarvedNodeThatReportsNoSaturation(t *testing.T) {
 		m.addShard(10_000, 3+index, 2, 3+(index+1)%6)
 	}
 	require.False(t, IsNodeSaturated(m.observe().Nodes[1].Load))
-	require.Empty(t, m.run(t, hotMoveDelay-time.Second))
+	require.Empty(t, m.run(t, shortRecoveryTimeout-time.Second))
 	actions := m.run(t, 2*time.Second)
 	require.GreaterOrEqual(t, len(actions), 3)
 	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.From != 2 }), actions)
+}
+
+func TestQuietLeadersLeaveStarvedNodesLateAndOverloadNoPeer(t *testing.T) {
+	m := newModel(12)
+	m.cpuShares = map[ids.NodeID]float64{1: 0.4, 2: 0.4}
+	m.Nodes[0].Load.CpuWaitSeconds, m.Nodes[1].Load.CpuWaitSeconds = 0.02, 0.02
+	for index := range ids.NodeID(72) {
+		first := 1 + index/18*3
+		m.addShard(2000, first+index%3, first+(index+1)%3, first+(index+2)%3)
+	}
+	require.Empty(t, m.run(t, shortRecoveryTimeout-time.Second))
+	require.Positive(t, countActions(m.run(t, 5*time.Second), TransferLeader))
+	demands := m.listDemands()
+	require.Less(t, demands[2].cpu, 1.3*demands[3].cpu)
+}
+
+func TestPartialViewStartsOnlyRelief(t *testing.T) {
+	m := newModel(9)
+	m.Nodes[8].Health = Dead
+	m.addShard(150_000, 1, 2, 3)
+	m.addShard(0, 7, 8, 9)
+	view := m.observe()
+	view.IsPartial = true
+	actions := m.controller.Decide(time.Second, view)
+	require.Len(t, actions, 1)
+	require.Equal(t, ReasonCPU, actions[0].Reason)
 }
 
 func TestNodeStaysStarvedUntilItHasClearlyRecovered(t *testing.T) {

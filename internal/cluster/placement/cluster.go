@@ -52,6 +52,8 @@ type Cluster struct {
 	Shards []Shard
 	// Frozen stops everything except drains, scatters and the cancellation of stuck moves.
 	Frozen bool
+	// IsPartial means that some silent nodes may only have had no time to report. It stops everything except relief.
+	IsPartial bool
 	// Replication gives the number of voters that each shard has, given enough nodes. It may be nil.
 	Replication *pb.ReplicationPolicy
 	Merge       MergePolicy

@@ -139,7 +139,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 		}
 	}
 	var total work
-	availableCount := 0
+	availableCount, totalCPUShare := 0, 0.0
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
 		if IsNodeSaturated(n.Load) {
@@ -151,12 +151,11 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 			n.saturatedResource, n.saturatedDimension, n.needsRelief = pb.Resource_RESOURCE_CPU, requestCost, true
 		}
 		if n.isAvailable() {
-			availableCount++
+			availableCount, totalCPUShare = availableCount+1, totalCPUShare+n.getCPUShare()
 			total.addMultiple(served[index], 1)
 		}
 	}
-	mean.addMultiple(total, 1/float64(max(availableCount, 1)))
-	return served, mean
+	return served, getMeanWork(total, availableCount, totalCPUShare)
 }
 
 func getMinSkew(cluster *Cluster) float64 {

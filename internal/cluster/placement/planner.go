@@ -66,11 +66,15 @@ type shard struct {
 func decide(cluster *Cluster, commandLimit int) []Action {
 	p := newPlanner(cluster)
 	p.commandLimit = commandLimit
-	p.repair()
+	if !cluster.IsPartial {
+		p.repair()
+	}
 	if !p.frozen {
 		// Relief is what ends a delay, so it does not yield to one.
 		p.setSlotLimits(true)
 		p.runWithFreedSlots(func(use slotUse) bool { return use.isDeferrable }, p.relieve)
+	}
+	if !p.frozen && !cluster.IsPartial {
 		p.setSlotLimits(false)
 		p.freeDiskSpace()
 		p.mergeColdShards(cluster)

@@ -118,10 +118,10 @@ func (r *reliefRound) awaitsLeaderMoves(n *node) bool {
 func (p *planner) newReliefRound() *reliefRound {
 	r := &reliefRound{planner: p}
 	var total work
-	availableCount, machines := 0, map[*machine]bool{}
+	availableCount, totalCPUShare, machines := 0, 0.0, map[*machine]bool{}
 	for _, n := range p.nodes {
 		if n.isAvailable() {
-			availableCount, machines[n.machine] = availableCount+1, true
+			availableCount, totalCPUShare, machines[n.machine] = availableCount+1, totalCPUShare+n.getCPUShare(), true
 			total.addMultiple(n.work, 1)
 		}
 		r.hasSlowDisks = r.hasSlowDisks || n.overload != nil && n.overload.dimension == writtenBytes
@@ -129,7 +129,7 @@ func (p *planner) newReliefRound() *reliefRound {
 			r.candidates = append(r.candidates, n)
 		}
 	}
-	r.mean.addMultiple(total, 1/float64(availableCount))
+	r.mean = getMeanWork(total, availableCount, totalCPUShare)
 	r.machineCount = len(machines)
 	slices.SortStableFunc(r.candidates, requestCost.compareTargets)
 	r.candidates = r.candidates[:min(len(r.candidates), maxCandidateCount)]
@@ -183,12 +183,12 @@ func (r *reliefRound) shedLeaders(from *node) {
 	slices.SortStableFunc(from.shards, func(a, b *shard) int { return cmp.Compare(b.getLeadershipCost(), a.getLeadershipCost()) })
 	for _, s := range from.shards {
 		// A new system leader would restart every timeout, and so halt a running repair.
-		if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard || r.getExcess(from) <= 1 {
+		if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard || r.getExcess(from) <= 1 || r.awaitsRecovery(s, from, TransferLeader) {
 			continue
 		}
 		to := s.findLeaderTarget(d.compareTargets)
 		if to != nil && (to.outperforms(from) || to.canTakeLeader(from) && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to)) &&
-			d.isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
+			r.isRelief(s, d, from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}
 	}
@@ -209,7 +209,7 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 	const maxDensityRatio = 4
 	var minDensity float64
 	for _, s := range from.shards {
-		if s.pinned || s.ShardID() == ids.SystemShard || from.mayRecoverInTime(s) {
+		if s.pinned || s.ShardID() == ids.SystemShard || r.awaitsRecovery(s, from, MoveReplica) {
 			continue
 		}
 		if from.getDensity(s) < minDensity {
@@ -320,7 +320,7 @@ func (r *reliefRound) findTarget(s *shard, from, leaving *node) (best *node) {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
 		canAfford := to.hasHeadroom() || to.work[d] <= maxBusyTargetShare*from.work[d]/from.getFairShare(from.overload.resource)
-		if !isFull && canAfford && d.isRelief(from, to, shifted) && (best == nil || compareTargets(to, best) < 0) &&
+		if !isFull && canAfford && r.isRelief(s, d, from, to, shifted) && (best == nil || compareTargets(to, best) < 0) &&
 			r.relievesMachine(s, from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, leaving) <= tolerated && !r.conflictsWithLeaving(s, leaving, to) {
 			best = to
@@ -351,7 +351,11 @@ func (m *machine) getMeanWork(d dimension) float64 { return m.work[d] / float64(
 // isRelief reports whether shifting work leaves both nodes clearly better off
 // than from was. That lowers the sum of squares of work, each divided by its node's CPU share, so the reverse action
 // cannot also pass.
-func (d dimension) isRelief(from, to *node, shifted float64) bool {
+func (r *reliefRound) isRelief(s *shard, d dimension, from, to *node, shifted float64) bool {
+	// The quiet shards of several starved nodes would otherwise make one peer the next to need relief.
+	if r.isQuietOnStarvedNode(s, from) && to.work[d]+shifted > toleratedSkew*r.mean[d] {
+		return false
+	}
 	sizeRatio := min(getSizeRatio(from.overload.resource, to.Node, from.Node), 1) * to.getCPUShare() / from.getFairShare(from.overload.resource)
 	return shifted >= minReliefShare*from.work[d] && to.work[d]+shifted <= maxTargetShare*sizeRatio*from.work[d]
 }

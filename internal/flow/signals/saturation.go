@@ -91,6 +91,8 @@ type ShardSample struct {
 	// ReadWait and WriteWait are the shortest waits of the oldest queued request since
 	// the last sample. They are zero unless the queue never emptied.
 	ReadWait, WriteWait time.Duration
+	// SenderWait is the mean time that the writes of the sample had waited for credit.
+	SenderWait time.Duration
 	// StepUtilization is the fraction of the time since the last sample in which the ordered step ran.
 	StepUtilization float64
 	Node            Resources
@@ -109,6 +111,8 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	const minDemandRatio = 0.95
 	// Credits keep the leader's queues short, so an overload may show only as demand that is not served.
 	const unmetDemandRatio = 1.05
+	// A backlog that neither grows nor drains shows only in its senders.
+	const maxSenderWait = 250 * time.Millisecond
 	isBusy := GetLeaderCost(sample.Load) >= MinSaturatingCost
 	isBacklogged := isBusy && GetDemandRatio(sample.Load) >= minDemandRatio
 	if d.unmetCount++; !isBusy || GetDemandRatio(sample.Load) < unmetDemandRatio {
@@ -123,11 +127,11 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	isStepFull := d.unmetCount >= samplesPerSecond/2 && sample.StepUtilization >= minContendedUtilization && hasSpareCores
 	isStepBound := d.step.addSample(isBacklogged && stepWait >= MaxWait && hasSpareCores, samplesPerSecond) || isStepFull
 	isReadBound := d.reads.addSample(isBacklogged && sample.ReadWait >= MaxWait, samplesPerSecond)
-	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, samplesPerSecond) || hasUnmetDemand
+	isWriteBound := d.writes.addSample(isBacklogged && (sample.WriteWait >= MaxWait || sample.SenderWait >= maxSenderWait), samplesPerSecond) || hasUnmetDemand
 	switch {
 	case isBusy && sample.Node.Saturated != pb.Resource_RESOURCE_UNSPECIFIED:
 		return sample.Node.Saturated
-	case (isOutOfCores || (isReadBound || isWriteBound) && sample.Node.CoreUtilization >= fullUtilization) &&
+	case (isOutOfCores || (isReadBound || isWriteBound) && (sample.Node.CoreUtilization >= fullUtilization || sample.Node.HasBusyCores())) &&
 		sample.Node.getExcessDiskWait() < MaxWait:
 		return pb.Resource_RESOURCE_CPU
 	case isStepBound:

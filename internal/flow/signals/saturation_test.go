@@ -107,6 +107,20 @@ func TestUnmetDemandIsSaturationWithoutAQueue(t *testing.T) {
 	}
 }
 
+func TestBacklogThatStandsInTheSendersIsSaturation(t *testing.T) {
+	for arrivalsPerSecond, expected := range map[float64]pb.Resource{10_000: pb.Resource_RESOURCE_CPU, 8000: pb.Resource_RESOURCE_UNSPECIFIED} {
+		var detector ShardDetector
+		sample := ShardSample{
+			Load: &pb.ShardLoad{WritesPerSecond: 10_000, ArrivalsPerSecond: arrivalsPerSecond}, SenderWait: time.Second,
+			Node: Resources{CPUUtilization: 0.4, CoreUtilization: 0.85},
+		}
+		for range samplesPerSecond - 1 {
+			require.Zero(t, detector.AddSample(sample))
+		}
+		require.Equal(t, expected, detector.AddSample(sample), "a backlog that drains is none")
+	}
+}
+
 func TestStepThatWaitsForACoreIsNotSaturated(t *testing.T) {
 	var detector ShardDetector
 	for range samplesPerSecond {

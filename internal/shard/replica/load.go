@@ -45,6 +45,9 @@ type loadWindow struct {
 	withheldCount                            int
 	tickCount                                int
 	totalStepWait, minReadWait, minWriteWait time.Duration
+	// totalSenderWait covers committedCount writes.
+	totalSenderWait time.Duration
+	committedCount  int
 	// startBusyDuration is the Raft queue's GetBusyDuration at start.
 	startBusyDuration time.Duration
 }
@@ -121,6 +124,15 @@ func (m *loadMonitor) recordCommit(proposalDelay, commitDuration time.Duration) 
 	m.window.minWriteWait = min(m.window.minWriteWait, m.writeWait)
 }
 
+// recordSenderWait lets the middle one of an entry's calls stand for all.
+func (m *loadMonitor) recordSenderWait(calls []Call) {
+	if len(calls) > 0 {
+		middle := calls[len(calls)/2].(*submittedCall)
+		m.window.totalSenderWait += time.Duration(len(calls)) * (middle.submitTime - middle.getStartTime())
+		m.window.committedCount += len(calls)
+	}
+}
+
 // getMeanLoad returns the rates over windows. A starved node serves in bursts, so one window says little.
 func getMeanLoad(windows []loadWindow) *pb.ShardLoad {
 	var seconds float64
@@ -188,6 +200,7 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
 		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: resources,
+		SenderWait:      w.totalSenderWait / time.Duration(max(w.committedCount, 1)),
 		StepUtilization: (m.window.startBusyDuration - w.startBusyDuration).Seconds() / seconds,
 	})
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED

@@ -232,6 +232,7 @@ func (w *writePipeline) respondCommitted() {
 	for committed := w.PopCommitted(l.group.commit, l.now); committed != nil; committed = w.PopCommitted(l.group.commit, l.now) {
 		l.load.recordCommit(committed.Time-committed.Arrival, l.now-committed.Time)
 		l.replica.flowSignals.recordCommit(l.now-committed.Time, committed.FetchDuration, l.now)
+		l.load.recordSenderWait(committed.Calls)
 		w.queue.Execution.CountFinished(len(committed.Calls))
 		if shard, now := l.replica.applied.Shard, l.now; len(committed.Calls) < minHandoffCalls {
 			l.replica.finishEntry(committed, shard, now)
