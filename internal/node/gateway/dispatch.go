@@ -151,10 +151,10 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 			}
 			continue
 		}
-		shard := route.Shard.ShardID()
-		count := min(len(calls), g.searches.getRoom(shard, now))
+		shard, pace := route.Shard.ShardID(), g.forwarder.getPace(node)
+		count := min(len(calls), g.searches.getRoom(shard, pace, now))
 		unsent := g.forwarder.sendWithoutCredit(node, route, calls[:count])
-		g.searches.countCalls(shard, count-len(unsent), g.forwarder.getRoundTrip(node), now)
+		g.searches.countCalls(shard, count-len(unsent), pace, now)
 		if len(unsent) == 0 {
 			return calls[count:]
 		}

@@ -55,8 +55,8 @@ type forwardPeer struct {
 	probes                  probeState
 	// silenceProbeTime is when checkSilence last asked for a reply.
 	silenceProbeTime time.Duration
-	// nextQueryTime is when queryRoute may next ask it.
-	nextQueryTime time.Duration
+	// queryTime is when queryRoute last asked it.
+	queryTime time.Duration
 }
 
 func (f *forwarder) getPeerLocked(node ids.NodeID) *forwardPeer {

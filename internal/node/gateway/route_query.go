@@ -39,21 +39,27 @@ func (g *Gateway) addRouteQuery(queries []routeQuery, query routeQuery) []routeQ
 // A slow leader names its successor only after the rest of its backlog.
 func (g *Gateway) queryRoute(late routeQuery) {
 	others := slices.DeleteFunc(slices.Clone(late.route.Shard.Replicas), func(member *pb.Replica) bool { return member.NodeID() == late.node })
-	if node := others[g.Runtime.Uint64()%uint64(len(others))].NodeID(); g.forwarder.claimRouteQuery(node, g.Runtime.Elapsed()) {
+	node := others[g.Runtime.Uint64()%uint64(len(others))].NodeID()
+	isDue, needsProbe := g.forwarder.claimRouteQuery(node, g.Runtime.Elapsed())
+	if isDue {
 		g.requestRoutes(node, late.route.Shard)
+	}
+	if needsProbe {
+		g.requestReply(node)
 	}
 }
 
-// claimRouteQuery paces the queries to a node whose round trips exceed probeInterval, as claimProbe does.
-func (f *forwarder) claimRouteQuery(node ids.NodeID, now time.Duration) bool {
+// claimRouteQuery paces the queries to a node that answers slowly or not at all, as claimProbe does.
+// Their replies do not name their sender, so a probe renews its round trip.
+func (f *forwarder) claimRouteQuery(node ids.NodeID, now time.Duration) (isDue, needsProbe bool) {
+	const roundTripLifetime = time.Second
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	peer := f.getPeerLocked(node)
-	if now < peer.nextQueryTime {
-		return false
+	if isDue = now-peer.queryTime >= peer.probes.getPace().Truncate(probeInterval); isDue {
+		peer.queryTime = now
 	}
-	peer.nextQueryTime = now + peer.probes.roundTrip.Truncate(probeInterval)
-	return true
+	return isDue, (peer.replyTime == 0 || now-peer.replyTime > roundTripLifetime) && peer.probes.claimProbe(now)
 }
 
 // requestRoutes asks node for its routes in the range of shard.

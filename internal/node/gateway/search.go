@@ -8,7 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// In each pollInterval, or in a longer round trip, only maxSearchCalls of a shard go to members that are not
+// In each pollInterval, or in the longer pace of a slow member, only maxSearchCalls of a shard go to members that are not
 // known to lead it. Their responses name the leader. All the others would only be
 // sent back, by the nodes that are busy with the election.
 const maxSearchCalls = 16
@@ -20,26 +20,31 @@ type searchLimiter struct {
 }
 
 type search struct {
-	endTime   time.Duration
+	startTime time.Duration
 	callCount int
 }
 
+// isRunning takes the present pace, so that a prompt reply ends the effect of an old, slow one.
+func (s search) isRunning(pace, now time.Duration) bool {
+	return s.callCount > 0 && now-s.startTime < max(pollInterval, pace)
+}
+
 // getRoom returns how many more calls may search.
-func (l *searchLimiter) getRoom(shard ids.ShardID, now time.Duration) int {
+func (l *searchLimiter) getRoom(shard ids.ShardID, pace, now time.Duration) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if current := l.searches[shard]; now < current.endTime {
+	if current := l.searches[shard]; current.isRunning(pace, now) {
 		return max(maxSearchCalls-current.callCount, 0)
 	}
 	return maxSearchCalls
 }
 
-func (l *searchLimiter) countCalls(shard ids.ShardID, count int, roundTrip, now time.Duration) {
+func (l *searchLimiter) countCalls(shard ids.ShardID, count int, pace, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	current := l.searches[shard]
-	if now >= current.endTime {
-		current = search{endTime: now + max(pollInterval, roundTrip)}
+	if !current.isRunning(pace, now) {
+		current = search{startTime: now}
 	}
 	current.callCount += count
 	l.searches[shard] = current
@@ -48,5 +53,5 @@ func (l *searchLimiter) countCalls(shard ids.ShardID, count int, roundTrip, now 
 func (l *searchLimiter) removeEnded(now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.searches, func(_ ids.ShardID, s search) bool { return now >= s.endTime })
+	maps.DeleteFunc(l.searches, func(_ ids.ShardID, s search) bool { return !s.isRunning(maxPace, now) })
 }

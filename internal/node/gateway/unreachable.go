@@ -17,6 +17,7 @@ import (
 
 const (
 	probeInterval = silenceTimeout / 2
+	maxPace       = 500 * time.Millisecond
 	// leaderSilenceTimeout outlasts most elections, which would give the call a new leader here.
 	leaderSilenceTimeout = 700 * time.Millisecond
 )
@@ -25,13 +26,19 @@ var unreachable = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "t
 
 // probeState describes the probes of one peer.
 type probeState struct {
-	nextTime, nextSendTime, roundTrip time.Duration
-	unansweredCount                   int
+	nextTime, sendTime, roundTrip time.Duration
+	unansweredCount               int
 }
 
 // getExpectedDelay returns by how much longer than a healthy peer this one may stay silent.
 func (p *probeState) getExpectedDelay() time.Duration {
 	return 2 * p.roundTrip.Truncate(probeInterval/4)
+}
+
+// getPace returns the least time between two messages that only ask the peer about its state.
+// Its round trip is outdated while it answers nothing, so a quarter of that silence counts too.
+func (p *probeState) getPace() time.Duration {
+	return min(max(p.roundTrip, time.Duration(p.unansweredCount)*probeInterval/4), maxPace)
 }
 
 // claimProbe reports whether the caller must send a probe. A peer gets at most one in each of its round trips,
@@ -44,10 +51,10 @@ func (p *probeState) claimProbe(now time.Duration) bool {
 		p.unansweredCount = 0
 	}
 	p.nextTime, p.unansweredCount = now+probeInterval, p.unansweredCount+1
-	if now < p.nextSendTime {
+	if now-p.sendTime < p.getPace() && p.sendTime != 0 {
 		return false
 	}
-	p.nextSendTime = now + p.roundTrip
+	p.sendTime = now
 	return true
 }
 
@@ -67,11 +74,11 @@ func (r *reachabilityCheck) measureSilence(node ids.NodeID) time.Duration {
 	return time.Duration(probes.unansweredCount-1)*probeInterval - probes.getExpectedDelay()
 }
 
-// getRoundTrip returns that of the last probe of node, or of a faster forward since.
-func (f *forwarder) getRoundTrip(node ids.NodeID) time.Duration {
+// getPace is probeState.getPace of node.
+func (f *forwarder) getPace(node ids.NodeID) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.getPeerLocked(node).probes.roundTrip
+	return f.getPeerLocked(node).probes.getPace()
 }
 
 // isUnreachable reports whether c should return to its client, because its leader or every member of its shard is silent.
