@@ -1,6 +1,6 @@
 # Starved voters serve far below their capacity
 
-**Open.** The test is `TestKnownBugStarvedVotersServeFarBelowTheirCapacity`.
+SURGE-7, found and fixed by models. [The fix](#the-fix) follows the first, failed attempt.
 
 ## The problem
 
@@ -46,8 +46,38 @@ In group 1, a fetch that yields waited about 200 ms to start at the median, and 
 
 With 1 ms in 46 and 24 gateways, one run of each, goodput was zero for the last 15 s, and 47% of the fetches expired. It also fell to zero with keep, with the margin, and with fetches that never yield. **So a second cause exists, which was not traced.** Receiving and refusing may take such a node's whole share. No real run logged a `FetchStall`.
 
-## Why nothing was changed
+## Why the first attempt changed nothing
 
 The margin ends most of the wasted fetches, but showed no gain beyond the noise in real processes, and it changes the refusals of every overload. One fetch at a time was worse there in two of three runs, and would cost a shard on a slow disk its parallel reads.
 
 Next, measure the margin on reserved cores, with a bound on the running fetches that follows their latency. Also check how a queue of seconds forms in the leader despite credits. A guess: a new flow may send 256 to 1,024 writes before its first reply, and each transfer or split makes 64 new flows.
+
+## The second cause
+
+Three voters at `nice` 12 or 13 beside a busy loop got 5 to 7% of a core, on exclusive cores. 64 clients offered 20,000 writes/s through 24 gateways, with automation frozen. A patched build counted each second's messages. In a run that applied nothing for 16 s:
+
+| Node | Each second | Why |
+|---|---|---|
+| The leader | received 7,000 to 21,000 requests, and ran its Raft task once in 1 to 9 s | A gateway gives up a call after 0.7 or 4 s, **and reused its credit**. Each of the 24 so sent about 1,024 more, whatever the leader answered |
+| Each follower | received 4,000 requests in 600 to 1,400 messages, and 200 to 300 probes | The leader was suspect after 200 ms of silence, so gateways searched for another every 20 ms, asked for routes every 50 ms, and probed every 100 ms |
+
+So receiving took all their CPU, and commits took 1.7 s. The credits then grew with that commit time: their bound for saturated cores applied only to a process with 35% of them.
+
+## The fix
+
+| Change | Where |
+|---|---|
+| A call that is given up keeps its credit until the next reply | `credit.Window` |
+| The bound on credits also holds when other processes take the cores | `flowSignals` |
+| Probes, searches and route queries follow the receiver's round trip and silence, up to 500 ms. A leader that answers is not suspect, and its followers get no probe | the gateway |
+| A flow that has lacked credit sends one forward in each eighth of a long latency | `flow` |
+| A fetch of over 750 ms halves the number that may run, and writes that would expire during the next are refused. A fetch that ends is no stall | `writepipeline` |
+
+The last row alone passes `TestStarvedVotersServeNearTheirCapacity`, which was the known bug's test. The others have unit tests in internal/node/gateway/slow_leader_test.go and `TestServiceHasTheCoresThatASaturatedProcessGets`. They were not measured one by one.
+
+### What failed
+
+- **Closing a flow's initial credit** when its first reply takes 200 ms, and **dropping to the least credit at any timeout.** A leader 300 ms away looks the same at first. `TestBusyShardCutsOverDespiteSlowReplication` paused for 3 s with the first, and failed 4 seeds of 10 with the second, against 1 without either.
+- **Wider spacing for every slow flow.** Across zones, 26% of the writes with a timeout of 250 ms were rejected.
+- **The margin for every fetch** cost an ordinary overload with a timeout of 1 s a little goodput: 8,929 writes/s, where the test requires 9,000.
+- **A slow start of two fetches** also passed the simulation, but changes every new leader.
