@@ -35,7 +35,7 @@ Placement compares each node with the upper quartile. The median marked about as
 
 | Decision | Rule |
 |---|---|
-| A split's leaders | Each child goes to the voter with the lowest resulting utilization. The cutover does not wait for a starved follower, and no cut is deferred for one |
+| A split's leaders | Each child goes to the voter with the lowest resulting utilization. A follower counts as 0.4 of a leader: with a third, a voter with 0.9 cores beside one with 2.0 led a child for 4 s on the fleet, probably for a gain of 1%. The cutover does not wait for a starved follower, and no cut is deferred for one |
 | A hand-over | Successors with clearly less CPU are skipped. A leader that uses up its share yields to a voter with clearly more |
 | Relief | Work is divided by the node's share. A starved node whose tasks wait counts as saturated, since its own detector wants 15% of the cores |
 | Targets | Relief and balance skip a starved node, and repair takes it last |
@@ -75,5 +75,6 @@ A cluster without idle CPU gains nothing from a copy, so this was removed.
 
 - Just after a zone's loss, relief still sends transfers to its nodes, which fail after 2 s and hold no write.
 - Voters that are all starved still hand over now and then, since the floor of a quarter looks like spare CPU. Refusing that would keep a throttled leader on a crowded machine.
+- A slow node hands over all its shards, also those whose other voters are as starved. On 160 one-core machines, one such voter so came to lead 15.
 - A slow node that finds its successor lossy can campaign against it and hand back, three times in 4 s in one preload.
 - After a zone's return, relief now prefers the target that separates a shard's voters. Moving a voter without a conflict to that zone stays allowed: the other order also takes two moves.

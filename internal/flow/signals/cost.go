@@ -10,9 +10,6 @@ const (
 	bulkBytesPerCost = 256
 )
 
-// FollowerCostShare is what a small write costs a follower, relative to the leader.
-const FollowerCostShare = 1.0 / leaderWriteCost
-
 // GetRequestCost returns what request costs the leader, at least 1. A scan is
 // taken to return meanReadBytes.
 func GetRequestCost(request *pb.Request, meanReadBytes int) int {

@@ -6,15 +6,18 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // idleChildShare is the load that a child without requests counts as, so that those spread too.
 const idleChildShare = 0.001
 
+// followerCostShare is the CPU of a voter that leads no child, relative to one that leads all. A write
+// costs a follower a third, and the rest stands for the node's work as a gateway and for other shards.
+const followerCostShare = 0.4
+
 // AssignLeaders spreads childCount children over candidates, so that each uses about the same share of its
-// CPU. Each also follows all other children, so one with half the CPU of two others leads none. Among equals,
+// CPU. Each also follows all other children, so one with half the CPU of another leads hardly any. Among equals,
 // the first gets the busiest child. shares has each child's fraction of recent requests, or is nil.
 func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID, getRelativeCPU func(ids.ReplicaID) float64) []ids.ReplicaID {
 	if shares == nil {
@@ -29,7 +32,7 @@ func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID,
 	for _, child := range order {
 		utilizations := make([]float64, len(candidates))
 		for index, id := range candidates {
-			utilizations[index] = (signals.FollowerCostShare + (1-signals.FollowerCostShare)*(loads[index]+shares[child])) / getRelativeCPU(id)
+			utilizations[index] = (followerCostShare + (1-followerCostShare)*(loads[index]+shares[child])) / getRelativeCPU(id)
 		}
 		candidate := slices.Index(utilizations, slices.Min(utilizations))
 		leaders[child] = candidates[candidate]

@@ -172,8 +172,8 @@ func TestAssignLeadersFollowsAvailableCPU(t *testing.T) {
 	}{
 		"one starved follower":  {[]float64{1, 0.33, 1}, [3]int{3, 0, 3}},
 		"a starved leader":      {[]float64{0.5, 1, 1}, [3]int{0, 3, 3}},
-		"one of two is starved": {[]float64{1, 0.33}, [3]int{6, 0}},
-		"two smaller followers": {[]float64{1, 0.55, 0.55}, [3]int{4, 1, 1}},
+		"one of two is starved": {[]float64{1, 0.45}, [3]int{6, 0}},
+		"two smaller followers": {[]float64{1, 0.6, 0.6}, [3]int{4, 1, 1}},
 	} {
 		var counts [3]int
 		for _, leader := range AssignLeaders(6, nil, []ids.ReplicaID{1, 2, 3}[:len(test.relativeCPU)], func(id ids.ReplicaID) float64 { return test.relativeCPU[id-1] }) {
