@@ -4,7 +4,7 @@ Written by a model. Every run checked every answer, and none had a violation.
 
 ## Problem
 
-`TestSurgeOnBusyClusterFailsNoRequest` failed twice in CI (TEST-4). Its surge from 3,000 clients cost 60 to 90 us a write, where 16 clients get a write for about 25. The deeper the backlog, the less was served: three nodes of one core served 67,000/s of 70,000 offered, but 38,000 and 41,000 of 105,000. So stress added work. `perf` on those nodes showed what:
+`TestSurgeOnBusyClusterFailsNoRequest` failed twice in CI (TEST-5). Its surge from 3,000 clients cost 60 to 90 us a write, where 16 clients get a write for about 25. The deeper the backlog, the less was served: three nodes of one core served 67,000/s of 70,000 offered, but 38,000 and 41,000 of 105,000. So stress added work. `perf` on those nodes showed what:
 
 | Share of the cores | Work |
 |---|---|

@@ -40,18 +40,27 @@ func startDriver(t *testing.T, binary string, cluster *localcluster.Cluster, fla
 
 // The surge follows the measured capacity, so that it stays an overload on a faster machine or build.
 func TestSurgeOnBusyClusterFailsNoRequest(t *testing.T) {
-	// Unsplit, thousands of clients get about three quarters of the capacity that a few do. minGoodputShare is 80% of that.
-	const offeredShare, minGoodputShare = 0.9, 0.6
-	capacity, sale, others := runSurgeOnBusyCluster(t, 16, offeredShare)
-	assert.Zero(t, sale.FailedCount+sale.UnknownCount, "%+v", sale.Failures)
-	assert.Zero(t, others.FailedCount+others.UnknownCount, "%+v", others.Failures)
-	assert.GreaterOrEqual(t, sale.AppliedPerSecond, minGoodputShare*capacity)
-	assert.Positive(t, sale.AutomaticSplitCount)
+	for _, surge := range []struct {
+		capacityClientCount           int
+		offeredShare, minGoodputShare float64
+	}{
+		{3000, 1.4, 0.8},
+		// A build that collapses under many clients would get too small a surge from their capacity.
+		{16, 0.9, 0.6},
+	} {
+		t.Run(fmt.Sprintf("capacity-of-%d-clients", surge.capacityClientCount), func(t *testing.T) {
+			capacity, sale, others := runSurgeOnBusyCluster(t, surge.capacityClientCount, surge.offeredShare)
+			assert.Zero(t, sale.FailedCount+sale.UnknownCount, "%+v", sale.Failures)
+			assert.Zero(t, others.FailedCount+others.UnknownCount, "%+v", others.Failures)
+			assert.GreaterOrEqual(t, sale.AppliedPerSecond, surge.minGoodputShare*capacity)
+			assert.Positive(t, sale.AutomaticSplitCount)
+		})
+	}
 }
 
-// The capacity is that of the surge's own number of clients.
+// This surge needs more than the three voters' cores.
 func TestKnownBugLargerSurgeOnBusyClusterFailsRequests(t *testing.T) {
-	const overloadFactor, minGoodputShare = 1.4, 0.8
+	const overloadFactor, minGoodputShare = 2.5, 0.8
 	capacity, sale, others := runSurgeOnBusyCluster(t, 3000, overloadFactor)
 	failedCount := sale.FailedCount + sale.UnknownCount + others.FailedCount + others.UnknownCount
 	knownbugs.ExpectFailure(t, "SURGE-1", failedCount > 0 || sale.AppliedPerSecond < minGoodputShare*capacity || sale.AutomaticSplitCount == 0,
