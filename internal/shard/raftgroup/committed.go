@@ -41,6 +41,16 @@ func (c *Committed) ReleaseEntries() {
 	}
 }
 
+// TryExtend adds next to c, if both are released and small, and next follows c. NotifyApplied must then follow only for c.
+// A backlog of many small runs would otherwise take more memory than their entries.
+func (c *Committed) TryExtend(next Committed) bool {
+	if c.Entries != nil || next.Entries != nil || next.First != c.Last+1 || c.releasedBytes+next.releasedBytes > MaxMessageBytes {
+		return false
+	}
+	c.Last, c.releasedBytes = next.Last, c.releasedBytes+next.releasedBytes
+	return true
+}
+
 // restoreResponses overstates the released size by a few bytes. Understating it would lower maxApplyingBytes for good.
 func (c *Committed) restoreResponses() []*raftpb.Message {
 	if c.releasedBytes > 0 {
