@@ -171,3 +171,7 @@ The question: in the main job at dfe8f7e1, for what do requests wait while cores
 ## Restarts, a large shard and 300,000/s
 
 The questions: does a rolling restart by the manual fail requests at 60,000 writes/s, on the fleet and on three nodes, and where does a stop spend 9 s? What limits a surge on a shard larger than memory, and one of 300,000/s? Why do threads wait for a core on machines with idle time? Two fleets run these in series, beside three more nodes. The machines have 24 GiB of free disk, so the large shard has 14 GiB, not 25 GB.
+
+## The first changes on the fleet
+
+The question: with leaders chosen by their available CPU, and credits that drain a backlog, which requests still fail? The same two fleets run the main job with and without a competing process, shortened to 170 s with other shards of 128 MiB.
