@@ -175,3 +175,7 @@ The questions: does a rolling restart by the manual fail requests at 60,000 writ
 ## The first changes on the fleet
 
 The question: with leaders chosen by their available CPU, and credits that drain a backlog, which requests still fail? The same two fleets run the main job with and without a competing process, shortened to 170 s with other shards of 128 MiB.
+
+## One-core machines again
+
+The question: with credits that follow the queue, and placement by available CPU, do on-sales and a zone's loss still fail requests on hundreds of machines of one core? 64 machines rehearse the scripts first, with the same load for each. Then 1,000 are requested once.
