@@ -181,3 +181,7 @@ The question: with leaders chosen by their available CPU, and credits that drain
 The question: with credits that follow the queue, and placement by available CPU, do on-sales and a zone's loss still fail requests on hundreds of machines of one core? 64 machines rehearse the scripts first, with the same load for each. Then 1,000 are requested once.
 
 Only 500 machines were available. Two of the 15 sales shared a voter set, which collapsed. The next question: does pacing the forwards, probes and searches to a slow node end that collapse? A sale's clients must have different gateways, so 160 nodes take three sales of 10,000/s from 128 clients each, with and without that change.
+
+## The surge after the second changes
+
+The question: the zone's loss no longer fails requests, so why does the surge still, and what does a write cost with fewer processors? Two fleets run only the first 70 s, three times, with other shards of 64 MiB. One has the competing process.
