@@ -172,16 +172,67 @@ The question: in the main job at dfe8f7e1, for what do requests wait while cores
 
 The questions: does a rolling restart by the manual fail requests at 60,000 writes/s, on the fleet and on three nodes, and where does a stop spend 9 s? What limits a surge on a shard larger than memory, and one of 300,000/s? Why do threads wait for a core on machines with idle time? Two fleets run these in series, beside three more nodes. The machines have 24 GiB of free disk, so the large shard has 14 GiB, not 25 GB.
 
+At 6233b488, with TLS and capped disks, one run of each unless it says otherwise. A first attempt is void, because its preloads ended late.
+
+**No rolling restart failed a request.** [LOAD-11](bug-load-11-rolling-restart.md#on-separate-machines) has the runs. A stop takes 0.3 to 0.7 s, so the guess that it waits for both of its timeouts was wrong. The start takes the 9 s.
+
+| | A shard of 14 GiB | 300,000/s |
+|---|---|---|
+| Failed or unknown: the sale; other shards, of 16 MiB | 745,582; 4,490 | 977,721; 0 |
+| The split: children; its end, in s from the surge | 27; 5.4 | 9; 2.2 |
+| The first moves end, s: the first; half; the last | 18; 29; 46 | 6; 9; 10 |
+| The sale's p99 is under 1 s, in the median driver | 38 s | 13 s |
+| Goodput until the first move | 3,000/s during the split, then 20,000 to 30,000 | 43,000 to 60,000 |
+| Cores stolen from the mean node | 0.9 to 1.1 | 0.5 to 0.6 |
+
+- **The large shard is bound by its three disks,** which need 38 s to read it once, beside the rows that the writes fetch. Twelve copies of 550 MB began together and shared them, so the first ended after 12 s. Later ones, with fewer beside them, took 6 to 11 s. Copies now end in turn. The cuts took a fifth of the leader's CPU: each child's Pebble decodes the parent's whole manifest.
+- **300,000/s is bound by three nodes until the first moves end.** They serve a fifth of it, so 6 s leave a backlog of 1.5 million, and much of that outlasts its timeout. From 9 s on the fleet serves the whole rate, with a core idle in the mean node. Each of the three old voters then forwards 26,000 requests a second.
+- **Idle time does not mean headroom here.** On a node with a core idle, each of its threads waited for a core about as long as it ran. The tunnel is one thread of higher priority, at half a core, and kernel workers take 0.3 more.
+- **Without any confirmation of the time,** an unsafe build that was never committed, a write cost the same 57 µs on the same machines. Other shards' median fell from 45 to 40 ms.
+- A run with counters in the clients, on hosts that took a core from the mean node, failed 275,658 requests of other shards during a zone's repair. Clients had judged their leaders' links congested, and sent 114,000 to 138,000 of their 290,000 requests a second through other nodes.
+
 ## The first changes on the fleet
 
 The question: with leaders chosen by their available CPU, and credits that drain a backlog, which requests still fail? The same two fleets run the main job with and without a competing process, shortened to 170 s with other shards of 128 MiB.
+
+At 105f3bd8, on hosts that took 0.3 to 0.9 cores from the median node, **the zone's loss and its repair failed nothing in either run.** The default run failed nothing at all. With the competing process, 52,732 of the sale's requests failed, 9 to 17 s after the surge. The dead node had also led the system shard, whose next leader took no action for 4 s. And two pairs of children each moved to one node, whose disk then made their moves take 10 to 11 s, against 6.5 to 8.7.
 
 ## One-core machines again
 
 The question: with credits that follow the queue, and placement by available CPU, do on-sales and a zone's loss still fail requests on hundreds of machines of one core? 64 machines rehearse the scripts first, with the same load for each. Then 1,000 are requested once.
 
-Only 500 machines were available. Two of the 15 sales shared a voter set, which collapsed. The next question: does pacing the forwards, probes and searches to a slow node end that collapse? A sale's clients must have different gateways, so 160 nodes take three sales of 10,000/s from 128 clients each, with and without that change.
+At ede60c18, 60 nodes with two sales and a zone's loss failed no request. **1,000 machines were refused,** so 485 nodes and 15 drivers ran, at 96686c99, with 242,500 writes/s on 4,850 shards:
+
+| | 76cad195 | 96686c99 |
+|---|---|---|
+| Sales that failed requests, of 15 | 13 | 3 |
+| Their failed or unknown requests | 1,276,041 | 1,225,761 |
+| Others' | 110,278 | 128,417 |
+
+All but 5,385 were in two sales that shared a voter set, which collapsed for the rest of the run. Each voter handled 7,000 to 10,000 packets a second, for which the tunnel and the host took 0.8 of its core. From 50 s on, it refused up to 15,000 requests a second and served at most 700. A move of 9 MB took over 30 s, or its command got no answer. One of their shards still refused reads 20 s after the load, so the final check of the 242,500 writes/s did not finish; all answers before it were right, as were the sales' final rows.
+
+The next question: does pacing the forwards, probes and searches to a slow node end that collapse? A sale's clients must have different gateways, so 160 nodes take three sales of 10,000/s from 128 clients each, with and without that change.
+
+| One run of each, on the same machines | 7ca15987 | With the first form of 1819280a |
+|---|---|---|
+| Failed or unknown: the sales, of 1.5 million; others | 368,548; 2,728 | 94,417; 412 |
+| Seconds with a p99 over 1 s, in each sale | 40, 40, 23 | 24, 16, 27 |
+
+Two of the three sales then failed under 200 requests. The third still served under 1,500 writes/s for 5 s after its cutover, and its first moves took 11 to 14 s.
 
 ## The surge after the second changes
 
 The question: the zone's loss no longer fails requests, so why does the surge still, and what does a write cost with fewer processors? Two fleets run only the first 70 s, three times, with other shards of 64 MiB. One has the competing process.
+
+The builds were 5f21308b and, first and last, that with the changes of relief, credits and CPU that were about to land.
+
+| | With them | 5f21308b | With them |
+|---|---|---|---|
+| Default: failed; µs a write | 0; 52 | 0, but it had split in the preload; 60 | 0; 53 |
+| Competing process: the sale's failed or unknown | 798,029 | 577,130 | no result |
+
+The default runs had their p99 under 1 s after 13 to 15 s. **The others were ten times worse than dfe8f7e1,** though in the first and last the host also took one to two cores from another voter.
+
+- In the last, the sale never split. Relief began to move the whole shard off its two starved followers, and a shard that moves for relief could not split. It was still overloaded when the nodes stopped, before the final check.
+- With a dead voter, the children's moves began 2.4 to 3.4 s after the cutover, and some waited 7 to 17 s for a slot.
+- The only healthy voter led all children and nine other shards, and sent every copy. Meanwhile the sale's goodput fell from 50,000 to between 12,000 and 25,000.
