@@ -35,17 +35,8 @@ type chunkBatch struct {
 	isRepeated bool
 }
 
-func (t *Transfer) planBatch(firstIndex uint64) *chunkBatch {
-	batch := &chunkBatch{firstIndex: firstIndex}
-	for index := firstIndex; index < min(firstIndex+batchChunks, t.getChunkCount()); index++ {
-		_, offset, size := t.locateChunk(index)
-		if offset == 0 || index == firstIndex {
-			batch.partSizes = append(batch.partSizes, 0)
-		}
-		batch.partSizes[len(batch.partSizes)-1] += int(size)
-	}
-	return batch
-}
+// countChunks returns the number of chunks of a file. Even an empty one has one.
+func countChunks(byteCount uint64) uint64 { return (max(byteCount, 1)-1)/chunkBytes + 1 }
 
 func alignSize(size int) int { return (size + readAlignment - 1) &^ (readAlignment - 1) }
 

@@ -14,8 +14,8 @@ type sender struct {
 	done       func(error)
 
 	isAccepted bool
-	// stream is nil before it has opened, and once all of it has been read.
-	stream Stream
+	// reader is nil before the stream has opened, and once all of it has been read.
+	reader *streamReader
 	// The receiver has written the chunks below writtenCount, and requested those below pulledCount.
 	// Those below readCount have been read from the stream, and those below sentCount sent.
 	writtenCount, sentCount, readCount, pulledCount uint64
@@ -72,57 +72,51 @@ func (s *sender) startStream(mayCopyTables bool) {
 			s.finish(err)
 			return
 		}
-		s.stream = stream
+		s.reader = &streamReader{stream: stream, addFiles: s.postRound, addBatch: s.postBatch}
 		s.index.Store(uint64(stream.GetIndex()))
 		s.continueStream()
 	})
 }
 
-// continueStream serves the pulls. It then keeps the largest window offered, and one batch read beyond the pulls.
+// continueStream serves the pulls, and lets the reader work until it is far enough ahead of them.
 func (s *sender) continueStream() {
+	reader := s.reader
+	if reader != nil {
+		reader.writtenCount.Store(s.writtenCount)
+		reader.pulledCount.Store(s.pulledCount)
+	}
+	switch {
+	case reader == nil || s.isBusy || s.isFinished:
+	case reader.isAtEnd():
+		s.closeStream()
+	case reader.findStep() != nil:
+		s.startReader(reader)
+	}
 	for ; s.sentCount < min(s.pulledCount, s.readCount); s.sentCount++ {
 		s.byteCount.Add(uint64(s.sendChunk(s.sentCount)))
 	}
-	if s.stream == nil || s.isBusy || s.isFinished {
-		return
-	}
-	hasMoreFiles := s.offer.Round == 0 || s.offer.IsProvisional
-	switch chunkCount := s.getChunkCount(); {
-	case hasMoreFiles && s.readCount >= s.pulledCount && chunkCount < s.writtenCount+maxWindowChunks+batchChunks:
-		s.prepareRound()
-	case s.readCount < min(s.pulledCount+batchChunks, chunkCount):
-		s.readBatch()
-	case !hasMoreFiles && s.readCount == chunkCount:
-		s.closeStream()
-	}
 }
 
-// runStreamSteps calls step on the node's stepQueue until it is done, and then finish on the transfer's queue.
-func (s *sender) runStreamSteps(step func() (isDone bool, err error), finish func()) {
+func (s *sender) startReader(reader *streamReader) {
 	s.runStep(func(done func(error)) {
-		steps := &s.manager.steps
-		steps.submit(job{rank: s.rank, runStep: func() (hasMore bool) {
-			isDone, err := step()
-			if hasMore = !isDone && err == nil; !hasMore {
-				done(err)
-				s.queue.Post(steps.resume)
+		s.manager.steps.submit(job{rank: s.rank, runStep: func() (hasResult, hasMore bool) {
+			var err error
+			if step := reader.findStep(); step != nil && !s.isStopping.Load() {
+				hasResult, err = step()
 			}
-			return hasMore
+			if hasMore = err == nil && !s.isStopping.Load() && reader.findStep() != nil; !hasMore {
+				done(err)
+			}
+			return hasResult, hasMore
 		}})
 	}, func() error {
-		finish()
 		s.continueStream()
 		return nil
 	})
 }
 
-func (s *sender) prepareRound() {
-	var files []storage.StreamedFile
-	var isLast bool
-	s.runStreamSteps(func() (isDone bool, err error) {
-		files, isLast, err = s.stream.PrepareFiles()
-		return len(files) > 0, err
-	}, func() {
+func (s *sender) postRound(files []storage.StreamedFile, isLast bool) {
+	s.post(func() {
 		offer := s.offer.CloneVT()
 		offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, !isLast
 		for _, file := range files {
@@ -133,10 +127,10 @@ func (s *sender) prepareRound() {
 	})
 }
 
-func (s *sender) readBatch() {
-	batch := s.planBatch(s.readCount)
-	s.runStreamSteps(func() (bool, error) { return true, batch.readChunks(s.stream) }, func() {
+func (s *sender) postBatch(batch *chunkBatch) {
+	s.post(func() {
 		s.batches, s.readCount = append(s.batches, batch), batch.getEndIndex()
+		s.continueStream()
 	})
 }
 
@@ -157,9 +151,9 @@ func (s *sender) sendChunk(index uint64) (byteCount int) {
 }
 
 func (s *sender) closeStream() {
-	if s.stream != nil {
-		s.stream.Close()
-		s.stream = nil
+	if s.reader != nil {
+		s.reader.stream.Close()
+		s.reader = nil
 	}
 }
 

@@ -31,11 +31,10 @@ type stepQueue struct {
 
 // job prepares or reads a part of a stream.
 type job struct {
-	rank       rank
+	rank rank
+	// submitTime is renewed after each step with a result.
 	submitTime time.Duration
-	// After the last step, the queue waits for a call of resume. The stream can so submit its
-	// next job first, where it would otherwise alternate with a younger one.
-	runStep func() (hasMore bool)
+	runStep    func() (hasResult, hasMore bool)
 }
 
 func (q *stepQueue) submit(next job) {
@@ -44,14 +43,6 @@ func (q *stepQueue) submit(next job) {
 	next.submitTime = q.runtime.Elapsed()
 	if q.jobs = append(q.jobs, &next); !q.isRunning {
 		q.isRunning = true
-		q.runtime.Go(q.runNextStep)
-	}
-}
-
-func (q *stepQueue) resume() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.isRunning = len(q.jobs) > 0; q.isRunning {
 		q.runtime.Go(q.runNextStep)
 	}
 }
@@ -74,10 +65,16 @@ func (q *stepQueue) runNextStep() {
 	if !next.rank.isUrgent { // An urgent step still waits behind the tasks that are ready.
 		q.yielder.YieldAfter(turnDuration)
 	}
-	if next.runStep() {
-		q.mu.Lock()
-		q.jobs = append(q.jobs, next) // It keeps its submitTime, and so a turn that maxJobWait has given it.
-		q.mu.Unlock()
-		q.resume()
+	hasResult, hasMore := next.runStep()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if hasResult {
+		next.submitTime = q.runtime.Elapsed()
+	}
+	if hasMore {
+		q.jobs = append(q.jobs, next)
+	}
+	if q.isRunning = len(q.jobs) > 0; q.isRunning {
+		q.runtime.Go(q.runNextStep)
 	}
 }

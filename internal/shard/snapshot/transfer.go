@@ -25,6 +25,8 @@ type Transfer struct {
 	senderWait                   atomic.Int64 // a time.Duration
 	// isInTask is set while the queue runs a task, which on a receiver may wait seconds for a saturated disk.
 	isInTask atomic.Bool
+	// isStopping is isFinished, for the steps that run off the queue.
+	isStopping atomic.Bool
 
 	// The queue owns the rest.
 	end   end
@@ -138,6 +140,7 @@ func (t *Transfer) finish(result error) {
 		return
 	}
 	t.isFinished, t.result = true, result
+	t.isStopping.Store(true)
 	t.Send(t.peer, newEndMessage(t.id, result))
 	if !t.isBusy {
 		t.release()
@@ -156,12 +159,12 @@ func (t *Transfer) removeDirectory(path string) {
 	}
 }
 
-// setFiles numbers the chunks. Even an empty file has one.
+// setFiles numbers the chunks.
 func (t *Transfer) setFiles(offer *peerpb.SnapshotOffer) {
 	t.offer, t.firstChunks = offer, []uint64{0}
 	var totalBytes uint64
 	for index, file := range offer.Files {
-		t.firstChunks = append(t.firstChunks, t.firstChunks[index]+(max(file.Size, 1)-1)/chunkBytes+1)
+		t.firstChunks = append(t.firstChunks, t.firstChunks[index]+countChunks(file.Size))
 		totalBytes += file.Size
 	}
 	if offer.IsProvisional {
