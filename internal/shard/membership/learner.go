@@ -18,6 +18,8 @@ const (
 	downTimeout     = 30 * time.Second
 	// A learner rereads its whole snapshot before it installs it, at no less than minRereadBytesPerSecond.
 	minRereadBytesPerSecond = 16 << 20
+	// earlierLearnerWait bounds how long the leader's replacement waits for learners that were added before it.
+	earlierLearnerWait = time.Second
 	// maxSnapshotCount ends a move whose snapshots keep failing, or keep being outrun by the log.
 	maxSnapshotCount = 8
 )
@@ -29,6 +31,8 @@ type learnerTracker struct {
 	snapshotBytes          uint64
 	snapshotCount          int
 	minLag                 ids.Index
+	// currentTime is zero until the learner has been current.
+	currentTime time.Duration
 }
 
 func newLearnerTracker(now time.Duration) *learnerTracker {

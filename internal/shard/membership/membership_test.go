@@ -211,3 +211,11 @@ func TestStarvedVoterIsNotTheSource(t *testing.T) {
 		require.Equal(t, expectedSource, f.Shard.FindReplicaOnNode(4).SourceReplicaId)
 	}
 }
+
+func TestReplacementOfTheLeaderWaitsBrieflyForAnEarlierLearner(t *testing.T) {
+	f := startMove(t, 2)
+	require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 1, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}}))
+	f.progressByNode[5] = currentProgress
+	require.Zero(t, f.Decide(f.View, time.Second))
+	require.EqualValues(t, 5, FindRole(f.Decide(f.View, time.Second+earlierLearnerWait).Change.Next, pb.Replica_ROLE_INCOMING).NodeId)
+}

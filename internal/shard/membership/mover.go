@@ -201,12 +201,17 @@ func (m *Mover) Decide(view View, now time.Duration) Decision {
 	}
 	learners := listLearners(shard)
 	m.trackLearners(learners, now)
-	for _, learner := range learners {
-		progress := view.GetProgress(learner)
-		if reason := m.learners[learner.ReplicaID()].findFailure(learner, progress, now); reason != "" {
+	for index, learner := range learners {
+		progress, tracker := view.GetProgress(learner), m.learners[learner.ReplicaID()]
+		if reason := tracker.findFailure(learner, progress, now); reason != "" {
 			return Decision{Change: removeLearner(shard, learner), FailureReason: reason}
 		}
 		if !progress.IsCurrent {
+			continue
+		}
+		// The leader's successor has no log before its own snapshot, so an earlier learner would need a second one.
+		tracker.currentTime = cmp.Or(tracker.currentTime, now)
+		if index > 0 && ids.ReplicaID(learner.ReplacesReplicaId) == view.Self && now-tracker.currentTime < earlierLearnerWait {
 			continue
 		}
 		if change := enterJoint(view, learner, shard.FindReplica(ids.ReplicaID(learner.ReplacesReplicaId))); change != nil {
