@@ -18,6 +18,8 @@ In the last run, snapshots took about an eighth of the sources' CPU. Their gatew
 
 The source began at its next tick, and the leader took each step at one. A new learner also drops Raft's messages until its leader has confirmed itself, and then waited for a heartbeat. Each now follows its event.
 
+That exposed a race of concurrent learners. If the leader's replacement is promoted first, it has no log before its own snapshot, and a learner with an earlier one needs a second. It now waits up to a second for the learners that were added before it. One that takes longer still gets a second snapshot.
+
 | The leader of a shard of 1 MiB or less moves; medians of seven, ms, in alternation | Before | After |
 |---|---|---|
 | Idle | 267, 256, 234 | 93, 122, 131 |
@@ -25,17 +27,21 @@ The source began at its next tick, and the leader took each step at one. A new l
 
 ## Snapshots that share a disk ended together
 
-With a shard of 14 GiB on the fleet, four snapshots shared each source's disk, and the first ended after 12 s, where one alone needs 4.5. The queue of steps was meant to serve the oldest first. But a stream submitted its next read only after the queue had chosen another, so two always alternated. The queue now waits for that submission. **The simulation hid this**, because it runs tasks in the order of their creation, and Go runs the last first. So its test shows only the order, and the table shows the fix.
+With a shard of 14 GiB on the fleet, four snapshots shared each source's disk, and the first ended after 12 s, where one alone needs 4.5. The queue of steps was meant to serve the oldest first. But a stream submitted its next read only after the queue had chosen another, so two always alternated. A stream now chooses its next step by itself, and so keeps its turn. **The simulation hid this**, because it runs tasks in the order of their creation, and Go runs the last first. So its test shows only the order, and the table shows the fix.
 
 Two children that moved to one node likewise shared its disk. A receiver that waits for its disk for 75% of the time now holds those behind it to 1 MiB/s, until it is half a second from its end.
 
 | Four moves at once; the end of each, s | Before | After |
 |---|---|---|
-| 96 MiB each; reads slowed to 64 MiB/s by a patch; with [races](source-races.md) | 4.1, 4.4, 5.7, 6.5 | 2.1, 3.1, 4.9, 5.2 |
+| 96 MiB each; reads slowed to 64 MiB/s by a patch; with [races](source-races.md) | 4.1, 4.4, 5.7, 6.5 | 2.1, 3.1, 4.0, 5.2 |
 | 160 MiB each, to two nodes with `--disk-throttle 64MB` | 5.6, 5.8, 5.9, 6.2 | 3.8, 4.0, 6.1, 6.1 |
 | The same again | 5.7, 5.7, 5.8, 5.8 | 3.7, 4.0, 6.2, 6.2 |
 
 So the last may end up to 7% later. The order is that of the times at which each would end alone, urgent ones first. By age alone, a small repair would wait for all of a move of 25 GB. A stream that has waited 2 s gets a step anyway, or its leader would give it up.
+
+**The first fix made the queue wait until the stream's transfer had submitted again** (63b73d74). In the next run on the fleet, a sole healthy voter sent 160 MB/s, where one had sent 320 before. That wait for a saturated core is the suspect, but the runs differ in much else. On one exclusive core and tmpfs, the two versions do not differ: 211, 204 and 150 MB/s with the wait, and 162, 172, 212 and 204 without.
+
+In those runs, 110,000 writes/s were offered to a voter whose partners were dead and starved. It served 8,000 to 28,000/s while it sent, and four of eight runs failed requests: 285, 667, 39,000 and 209,000. **Nothing bounds the share of a core that urgent snapshots take**, and SURGE-1 remains there.
 
 ## CPU (SIZE-5)
 

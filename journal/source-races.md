@@ -45,7 +45,7 @@ A snapshot is applied state, which is committed, so an old one is not wrong. It 
 
 **On the fleet, the first version wasted 290 MB in three races**, and one was won by the starved voter. That build did not yet use the available CPU. A starved voter now challenges no healthy one.
 
-Two sources that become free together still both send for up to 2 s. In the run above, that cancelled 87 MB beside the 404 that were needed.
+Two sources that become free together still both send for up to 2 s. In two such runs, that cancelled 87 and 96 MB beside the 404 that were needed.
 
 ## A repair waited for a move
 
