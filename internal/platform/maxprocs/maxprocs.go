@@ -27,7 +27,8 @@ func IsLimited() bool { return savedCoreCount.Load() != 0 }
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends. Anything that is sized by GOMAXPROCS must
 // read it before. The environment variable GOMAXPROCS turns this off, like the runtime's own updates.
-func FollowLoad(ctx context.Context) {
+// getRoundInterval returns the period with which work arrives, or zero.
+func FollowLoad(ctx context.Context, getRoundInterval func() time.Duration) {
 	if os.Getenv("GOMAXPROCS") != "" || runtime.GOMAXPROCS(0) == 1 {
 		return
 	}
@@ -45,6 +46,7 @@ func FollowLoad(ctx context.Context) {
 			s.discardSamples()
 		}
 		setLimit(s.limit)
+		s.roundInterval = getRoundInterval()
 		select {
 		case <-time.After(s.getSampleInterval()):
 		case <-bursts:
