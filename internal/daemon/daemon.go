@@ -219,7 +219,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget, AuditLogger: config.priorityLogger,
 		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})
-	go maxprocs.FollowLoad(ctx, d.pacer.GetInterval) // The node and the server have read GOMAXPROCS.
+	go maxprocs.FollowLoad(ctx) // The node and the server have read GOMAXPROCS.
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial, Logger: config.priorityLogger,
 		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {

@@ -59,8 +59,9 @@ const (
 // One trial can miss that, so pacing also ends if the rate falls as it begins, or rises while rounds are shorter.
 type Pacer struct {
 	coreCount int
-	// Both hold a time.Duration, as of the last window.
-	clientDelay, windowInterval atomic.Int64
+	// clientDelay holds a time.Duration. It and isPaced are as of the last window.
+	clientDelay atomic.Int64
+	isPaced     atomic.Bool
 	saturation  saturationDelay
 
 	mutex    sync.Mutex
@@ -117,10 +118,7 @@ func (p *Pacer) RecordRoundTrip(roundTrip time.Duration) {
 }
 
 // IsPaced reports whether the node has rounds.
-func (p *Pacer) IsPaced() bool { return p.GetInterval() > 0 }
-
-// GetInterval returns the time between two rounds, or zero if the node has none.
-func (p *Pacer) GetInterval() time.Duration { return time.Duration(p.windowInterval.Load()) }
+func (p *Pacer) IsPaced() bool { return p.isPaced.Load() }
 
 // ScheduleRound returns the start of the next round, or zero if each request starts one
 // at once. Unless probeTime is zero, the caller should call RecordProbe for that round.
@@ -209,7 +207,7 @@ func (p *Pacer) updateInterval(now time.Time) {
 		p.interval, p.isTrial, p.trialStart, p.unpacedRate, p.checkedRate = target, true, now, rate, rate
 		p.trialEnd = now.Add(time.Duration(trialRequestCount/rate*float64(time.Second)) + p.interval*(probeDivisor-1)/probeDivisor)
 	}
-	p.windowInterval.Store(int64(p.interval))
+	p.isPaced.Store(p.interval > 0)
 	if p.interval > unextended && !p.isTrial {
 		p.clientDelay.Store(int64(clientDelayShare * float64(p.interval)))
 	} else {

@@ -27,8 +27,7 @@ func IsLimited() bool { return savedCoreCount.Load() != 0 }
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends. Anything that is sized by GOMAXPROCS must
 // read it before. The environment variable GOMAXPROCS turns this off, like the runtime's own updates.
-// getRoundInterval returns the period with which work arrives, or zero.
-func FollowLoad(ctx context.Context, getRoundInterval func() time.Duration) {
+func FollowLoad(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" || runtime.GOMAXPROCS(0) == 1 {
 		return
 	}
@@ -46,7 +45,6 @@ func FollowLoad(ctx context.Context, getRoundInterval func() time.Duration) {
 			s.discardSamples()
 		}
 		setLimit(s.limit)
-		s.roundInterval = getRoundInterval()
 		select {
 		case <-time.After(s.getSampleInterval()):
 		case <-bursts:

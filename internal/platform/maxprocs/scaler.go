@@ -47,18 +47,13 @@ type scaler struct {
 	floor         int
 	floorEnd      time.Time
 	floorDuration time.Duration
-	// roundInterval is that of the node's rounds, or zero. A round's work arrives at once, so it
-	// fills a shorter sample, and waits for its own processors. That is no saturation until rounds overlap.
-	roundInterval time.Duration
 }
-
-func (s *scaler) getMaxDelay() time.Duration { return max(maxDelay, s.roundInterval) }
 
 func (s *scaler) getSampleInterval() time.Duration {
 	if s.limit == 0 {
 		return windowDuration
 	}
-	return max(sampleInterval, s.roundInterval)
+	return sampleInterval
 }
 
 func (s *scaler) discardSamples() { s.recent = s.recent[:0] }
@@ -80,7 +75,7 @@ func (s *scaler) update(latest sample, processorCount int) {
 // isSaturated needs the delays for goroutines that block in system calls, and for cores that other processes take.
 func (s *scaler) isSaturated(latest sample) bool {
 	previous := s.recent[len(s.recent)-1]
-	return latest.time.Sub(previous.time) >= s.getSampleInterval()+s.getMaxDelay() || latest.delays.GetP99Since(previous.delays) >= s.getMaxDelay() ||
+	return latest.time.Sub(previous.time) >= sampleInterval+maxDelay || latest.delays.GetP99Since(previous.delays) >= maxDelay ||
 		len(s.recent) > 1 && latest.getUsedCoresSince(s.recent[0]) >= maxUtilization*float64(s.limit)
 }
 
@@ -101,7 +96,7 @@ func (s *scaler) lowerLimit(latest sample, processorCount int) {
 	}
 	if usedCores < minUsedCores {
 		s.limit = 0
-	} else if neededCount < min(processorCount, maxLimit+1) && latest.delays.GetP99Since(s.windowStart.delays) < s.getMaxDelay()/2 {
+	} else if neededCount < min(processorCount, maxLimit+1) && latest.delays.GetP99Since(s.windowStart.delays) < maxDelay/2 {
 		s.limit = neededCount
 	}
 }

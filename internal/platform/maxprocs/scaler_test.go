@@ -89,17 +89,6 @@ func TestLimitReturnsSoonAfterOneLateSample(t *testing.T) {
 	assert.Equal(t, 1, model.limit)
 }
 
-func TestWaitsWithinOneRoundDoNotLiftLimit(t *testing.T) {
-	model := processModel{scaler: scaler{roundInterval: 32 * time.Millisecond}}
-	bursty := newSteadyLoad(0.5)
-	bursty.hasSlowWaits, bursty.timerDelay = true, model.roundInterval/2
-	model.runFor(time.Second, bursty)
-	assert.Zero(t, model.runFor(10*time.Second, bursty))
-	assert.Equal(t, 1, model.limit)
-	model.runFor(2*model.roundInterval, newSteadyLoad(3))
-	assert.Zero(t, model.limit)
-}
-
 func TestFrequentBurstsRarelyMeetOneProcessor(t *testing.T) {
 	var model processModel
 	limitedBurstCount := 0
