@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	usage := startUsageMonitor(config.Budget)
 	defer usage.stop()
 	d.cork, d.pacer = rounds.NewCork(runtime), rounds.NewPacer(maxprocs.GetCoreCount())
+	d.pacer.Cork = d.cork
 	d.transport = transport.New(transport.Options{
 		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress, Responses: config.Budget.Responses,
 		PaceAllocation: config.Budget.PaceAllocation, Cork: d.cork,

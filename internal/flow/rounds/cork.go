@@ -8,6 +8,7 @@ package rounds
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/env"
@@ -20,6 +21,8 @@ const maxCorkDuration = time.Millisecond
 // safe for concurrent use, and a nil Cork defers nothing.
 type Cork struct {
 	runtime env.Runtime
+	// isBypassed makes DeferFlush defer nothing. The Pacer sets it.
+	isBypassed atomic.Bool
 
 	mutex     sync.Mutex
 	taskCount int
@@ -57,7 +60,7 @@ func (c *Cork) EndTasks(count int) {
 // DeferFlush runs flush once all tasks have ended, or after maxCorkDuration. A sole task has
 // nothing to share, so flush then runs before DeferFlush returns. flush must not block.
 func (c *Cork) DeferFlush(flush func()) {
-	if c == nil || !c.addFlush(flush) {
+	if c == nil || c.isBypassed.Load() || !c.addFlush(flush) {
 		flush()
 	}
 }

@@ -58,6 +58,9 @@ const (
 // interval. Their requests arrive in one part of a round, and the node is then not paced.
 // One trial can miss that, so pacing also ends if the rate falls as it begins, or rises while rounds are shorter.
 type Pacer struct {
+	// Cork, if set before the first call, is bypassed during a flood of gets.
+	Cork *Cork
+
 	coreCount int
 	// clientDelay holds a time.Duration. It and isPaced are as of the last window.
 	clientDelay atomic.Int64
@@ -190,8 +193,12 @@ func (p *Pacer) updateInterval(now time.Time) {
 	unextended := p.chooseInterval(rate, shardCount)
 	// Gets share no entry or sync, and at this rate they fill their frames by themselves.
 	// Callers that wait for them span several rounds of minInterval, and so pass for steady ones.
-	if 2*p.getCount > p.requestCount && float64(p.getCount)*minInterval.Seconds() >= maxRoundRequests*age.Seconds() {
+	isGetFlood := 2*p.getCount > p.requestCount && float64(p.getCount)*minInterval.Seconds() >= maxRoundRequests*age.Seconds()
+	if isGetFlood {
 		unextended = 0
+	}
+	if p.Cork != nil { // Some task is always running then, so each flush would wait for maxCorkDuration.
+		p.Cork.isBypassed.Store(isGetFlood)
 	}
 	target, isUnsteady := p.extendInterval(unextended, rate, shardCount), p.isUnsteady()
 	p.unpacedRate = 0

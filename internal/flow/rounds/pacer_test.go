@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -209,9 +210,14 @@ func TestFloodOfGetsIsNotPaced(t *testing.T) {
 		isPacedExpected bool
 	}{{800_000, 1, false}, {800_000, 0.1, true}, {100_000, 1, true}} {
 		model := newLoadModel(8, 1)
+		model.Cork = NewCork(sim.NewScheduler(1).NewProcess("node"))
 		model.runOpenLoop(100_000, 2*time.Second)
 		model.getShare = load.getShare
 		model.runOpenLoop(load.rate, 2*time.Second)
 		require.Equal(t, load.isPacedExpected, model.IsPaced(), "%+v", load)
+		isDeferred := true
+		model.Cork.BeginTasks(2)
+		model.Cork.DeferFlush(func() { isDeferred = false })
+		require.Equal(t, load.isPacedExpected, isDeferred, "%+v", load)
 	}
 }
