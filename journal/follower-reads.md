@@ -66,4 +66,4 @@ The threshold now adds a quarter of a core for each further core. Gets reach tha
 
 ## The resulting rule
 
-Once concurrent gets or scans take about an eighth of a core, and a quarter of each further core of its node, a replica says so in its responses. For the next 5 s, clients and gateways send that class of reads to the voter with the fewest unanswered requests, and a gateway with a follower uses that. The follower gets a confirmed index and time from the leader for each round, so its reads are linearizable too. It leaves locks, due expiries and pinned snapshots to the leader, and all reads once it lags by 200 ms.
+Once concurrent gets or scans take about an eighth of a core, and a quarter of each further core of its node, a replica says so in its responses. For the next 5 s, clients and gateways send that class of reads to the voter with the fewest unanswered requests, and a gateway with a follower uses that. The follower gets a confirmed index and time from the leader for each round, so its reads are linearizable too. It leaves locks, due expiries and pinned snapshots to the leader, and all reads once it lags by 200 ms. Since [LOAD-52](bug-load-52-slow-gets.md), a leader asks that for gets only while its node has no idle core.

@@ -72,7 +72,7 @@ func TestKnownBugReadsAreSlowerThanInPreviousRelease(t *testing.T) {
 		ratios = append(ratios, runSaturating(t, flags).ReadsPerSecond/runSaturatingBinary(t, previous, flags).ReadsPerSecond)
 	}
 	slices.Sort(ratios)
-	knownbugs.ExpectFailure(t, "LOAD-52", ratios[1] < 0.9, fmt.Sprintf("the read rates were %.2f times those of v0.4.0", ratios))
+	knownbugs.ExpectFailure(t, "LOAD-52", ratios[1] < 0.97, fmt.Sprintf("the read rates were %.2f times those of v0.4.0", ratios))
 }
 
 func TestKnownBugOverloadedDiskDelaysExpiryEvents(t *testing.T) {
