@@ -124,11 +124,11 @@ func (m *loadMonitor) recordCommit(proposalDelay, commitDuration time.Duration) 
 	m.window.minWriteWait = min(m.window.minWriteWait, m.writeWait)
 }
 
-// recordSenderWait lets the middle one of an entry's calls stand for all.
+// recordSenderWait lets the middle one of an entry's calls stand for all. Waits for a lock or a leader do not count.
 func (m *loadMonitor) recordSenderWait(calls []Call) {
 	if len(calls) > 0 {
-		middle := calls[len(calls)/2].(*submittedCall)
-		m.window.totalSenderWait += time.Duration(len(calls)) * (middle.submitTime - middle.getStartTime())
+		deadline := calls[len(calls)/2].GetDeadline()
+		m.window.totalSenderWait += time.Duration(len(calls)) * (deadline.CreditWait + deadline.SenderDelay)
 		m.window.committedCount += len(calls)
 	}
 }
