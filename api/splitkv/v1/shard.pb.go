@@ -892,7 +892,7 @@ type ReplicaStatus struct {
 	SnapshotBytes uint64 `protobuf:"varint,4,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// An estimate, until snapshot_bytes is near it.
 	SnapshotTotalBytes uint64 `protobuf:"varint,5,opt,name=snapshot_total_bytes,json=snapshotTotalBytes,proto3" json:"snapshot_total_bytes,omitempty"`
-	// The leader's connection to the replica's node has broken, or has completed no round trip for seconds.
+	// The leader's connection to the replica's node has broken, or that node has left messages unanswered and sent nothing for a second.
 	Disconnected  bool `protobuf:"varint,130,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

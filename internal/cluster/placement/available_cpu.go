@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
@@ -100,6 +101,13 @@ func (r *reliefRound) awaitsRecovery(s *shard, n *node, kind Kind) bool {
 
 // compareCPUShares ranks healthy nodes first, and then starved ones by their CPU.
 func compareCPUShares(a, b *node) int { return cmp.Compare(b.getCPUShare(), a.getCPUShare()) }
+
+func (c *Cluster) hasStarvedFollower(s *Shard) bool {
+	return slices.ContainsFunc(s.Replicas, func(replica *pb.Replica) bool {
+		n := c.findNode(replica.NodeID())
+		return n != nil && n.isStarved() && replica.IsVoter() && replica.NodeID() != s.Leader
+	})
+}
 
 // needsStarvedFollower reports whether every live majority of s includes a starved follower, which so limits it.
 func (c *Cluster) needsStarvedFollower(s *Shard) bool {

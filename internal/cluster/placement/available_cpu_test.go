@@ -81,6 +81,27 @@ func TestQuietLeadersLeaveStarvedNodesLateAndOverloadNoPeer(t *testing.T) {
 	require.Less(t, demands[2].cpu, 1.3*demands[3].cpu)
 }
 
+func TestHotShardSplitsAlthoughItsStarvedFollowersAreMoving(t *testing.T) {
+	m := newModel(9)
+	m.cpuShares, m.snapshotBytesPerSecond = map[ids.NodeID]float64{2: 0.25, 3: 0.25}, 16<<20
+	m.addShard(80_000, 1, 2, 3)
+	actions := m.run(t, 3*time.Second)
+	require.Positive(t, countActions(actions, MoveReplica))
+	require.Zero(t, countActions(actions, SplitShard))
+	m.Shards[0].Load.WritesPerSecond = 150_000
+	require.Equal(t, 1, countActions(m.run(t, time.Second), SplitShard))
+}
+
+func TestChildrenWithASilentVoterWaitForNoDrain(t *testing.T) {
+	m := newModel(9)
+	m.addShard(130_000, 1, 2, 3)
+	require.Equal(t, 1, countActions(m.run(t, roundInterval), SplitShard))
+	for index := range m.Shards {
+		m.Shards[index].Leader, m.Shards[index].Progress = ids.NodeID(1+index%2), []*pb.ReplicaStatus{{NodeId: 3, Disconnected: true}}
+	}
+	require.Positive(t, countActions(m.run(t, time.Second), MoveReplica))
+}
+
 func TestPartialViewStartsOnlyRelief(t *testing.T) {
 	m := newModel(9)
 	m.Nodes[8].Health = Dead

@@ -22,6 +22,8 @@ const (
 	// as having at least minCoreCapacityShare of the most that one has served, which halves each coreCapacityHalfLife.
 	minCoreCapacityShare = 0.6
 	coreCapacityHalfLife = 2 * time.Minute
+	// A paced snapshot does not make a demand minSurgeDemandRatio times what is served.
+	minSurgeDemandRatio = 1.25
 	// A leader that is slow loses its leadership within slowLeaderDuration.
 	slowLeaderDuration = 3 * time.Second
 )
@@ -75,9 +77,9 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	minWork.addMultiple(mean, getMinSkew(cluster))
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
-		// A snapshot keeps its two ends busy only for a while.
+		// A snapshot keeps its two ends busy only for a while, but it explains no surge.
 		current := c.overloads[ids.NodeID(n.Id)]
-		if n.needsRelief && n.isAvailable() && (now >= c.getNodeHistory(n).snapshotUntil || current != nil && !current.isInferred) {
+		if n.needsRelief && n.isAvailable() && (now >= c.getNodeHistory(n).snapshotUntil || n.leadsSurge || current != nil && !current.isInferred) {
 			c.recordSaturation(now, n, served[index], bulk[index], minWork)
 		}
 	}
@@ -131,6 +133,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 		if leader == nil || signals.GetLeaderCost(s.Load) < minCost {
 			continue
 		}
+		leader.leadsSurge = leader.leadsSurge || signals.GetDemandRatio(s.Load) >= minSurgeDemandRatio && s.IsMoving() && cluster.hasStarvedFollower(&s)
 		if resource := s.Load.SaturatedResource; IsShardSaturated(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
 			leader.saturatedResource, leader.needsRelief = resource, leader.needsRelief || !s.mayHaveSlowLeader
 			if leader.saturatedDimension = getDimension(resource); s.Load.ReadBytesPerSecond > s.Load.WriteBytesPerSecond {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 const (
@@ -24,10 +25,15 @@ const (
 	soleShardShare = 0.8
 )
 
-// canSplit holds during a move for balance or repair, which the leader then cancels.
+// canSplit holds during a move for balance or repair, or of a starved follower, which the leader then cancels.
 func (s *shard) canSplit() bool {
+	isStarvedFollower := func(id ids.NodeID) bool {
+		return id != s.Leader && slices.ContainsFunc(s.leavingVoters, func(n *node) bool { return n.getID() == id && n.isStarved() })
+	}
 	return s.maySplit && s.leader != nil && !s.isSplitting() && !s.hasNewAction &&
-		!slices.ContainsFunc(s.running, func(action Action) bool { return action.Reason != ReasonBalance && !s.isRepair(action) })
+		!slices.ContainsFunc(s.running, func(action Action) bool {
+			return action.Reason != ReasonBalance && !s.isRepair(action) && !isStarvedFollower(action.From)
+		})
 }
 
 func (s *shard) isSplitting() bool { return s.Splitting || s.hasInFlight(SplitShard) }
@@ -40,10 +46,14 @@ func (n *node) awaitsSplit() bool {
 }
 
 // isDrainingBacklog reports whether a split has just brought the overloaded node within the capacity of its
-// cores. Moves would then only add headroom, and their snapshots would prolong the backlog. A starved follower would limit the drain.
+// cores. Moves would then only add headroom, and their snapshots would prolong the backlog. A starved follower would limit the drain,
+// and a silent voter leads no child and must be replaced anyway.
 func (n *node) isDrainingBacklog() bool {
 	return n.overload.resource == pb.Resource_RESOURCE_CPU && n.work[requestCost] <= n.overload.capacity &&
-		slices.ContainsFunc(n.shards, func(s *shard) bool { return s.mayHaveBacklog && !s.needsStarvedFollower })
+		slices.ContainsFunc(n.shards, func(s *shard) bool {
+			return s.mayHaveBacklog && !s.needsStarvedFollower &&
+				!slices.ContainsFunc(s.voters, func(voter *node) bool { return voter.Health != Live || s.isDisconnectedFrom(voter.Node) })
+		})
 }
 
 // splitStepBoundShards gives each voter a child to lead. That needs no other node.
@@ -79,8 +89,8 @@ func (r *reliefRound) splitHotShards(from *node) {
 				}
 			}
 		}
-		// Children cannot spread over a voter that is behind, and many on few nodes only lose batching.
-		if slices.ContainsFunc(s.voters, func(n *node) bool { return n != s.leader && n.isBehind() }) && o.dimension == requestCost {
+		// Children cannot spread over a voter that is behind, and many on few nodes only lose batching. A starved one is about to be replaced.
+		if slices.ContainsFunc(s.voters, func(n *node) bool { return n != s.leader && n.isBehind() && !n.isStarved() }) && o.dimension == requestCost {
 			hasRoom, spareCount = hasRoom && s.getWorkOn(from)[requestCost] >= soleShardShare*from.work[requestCost], 0
 		}
 		if hasRoom {

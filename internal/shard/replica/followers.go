@@ -238,6 +238,13 @@ func (f *followers) markIfCaughtUp() bool {
 	return raftgroup.HasQuorum(l.replica.applied.Shard, func(member *pb.Replica) bool { return l.shared.Peers.IsLive(member.NodeID()) })
 }
 
+// isSilent reports whether the member's node has lost power or its links. No broken connection says so, and it stays live for seconds.
+func (f *followers) isSilent(member *pb.Replica) bool {
+	const silenceTimeout = time.Second
+	l, since := f.leader, f.get(member.ReplicaID()).unansweredSince
+	return since != 0 && l.now-since >= isolationTimeout && l.shared.Peers.GetSilence(member.NodeID()) >= silenceTimeout
+}
+
 func (f *followers) listStatuses() []*pb.ReplicaStatus {
 	var statuses []*pb.ReplicaStatus
 	r := f.leader.replica
@@ -247,7 +254,7 @@ func (f *followers) listStatuses() []*pb.ReplicaStatus {
 		isLive := r.shared.Peers.IsLive(member.NodeID())
 		status := &pb.ReplicaStatus{
 			NodeId: member.NodeId, MatchIndex: uint64(f.getProgress(id).Match), Current: isLive && f.isCurrent(id) && !f.hasStorageBacklog(id),
-			Disconnected: !isLive,
+			Disconnected: !isLive || f.isSilent(member),
 		}
 		if id == r.id {
 			status.Current = true
