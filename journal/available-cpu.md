@@ -52,6 +52,10 @@ Balance had two causes of its own. A preload fills shards one after another, and
 
 The slow verdicts at round trips of 41 to 82 ms looked false, but in the cases that we compared with the counters, those nodes were starved.
 
+## A move that kept a shard whole
+
+**Moving a starved follower caused a regression.** In one run with a competing process, relief began to copy a sale's whole 2 GiB off two starved followers, just as the surge began. A move for relief forbade a split, and a snapshot's source does not count as overloaded, so the shard stayed whole for 55 s. Such a move now yields to the split, and hides no demand of 1.25 times what is served (`TestHotShardSplitsAlthoughItsStarvedFollowersAreMoving`). Ignoring a snapshot's load for every moving shard failed `TestOverloadEndsAndNothingOscillates`.
+
 ## Sooner decisions
 
 | Observation on the fleet | Change | Effect |
@@ -59,6 +63,7 @@ The slow verdicts at round trips of 41 to 82 ms looked false, but in the cases t
 | The split began 1.5 to 1.7 s into the surge, since the fast detector wanted 75% of the cores for the process alone | Busy cores suffice, if the process has 35% | 0.5 s in the next run |
 | Writes waited 0.5 to 1.1 s in gateways for 13 s, with demand equal to service, and nothing was saturated | A mean wait for credit of 250 ms is a backlog | Unit test |
 | The dead node had also led the system shard, whose new leader waited 4 s for its report | Relief alone may run after 1 s, once most nodes have reported | In the directory's model, under 3 s from the death |
+| After a voter lost power, its children's moves began 2.4 to 3.4 s after the cutover, in four runs of four. By reading, they waited for the backlog to drain, since that voter counted as connected | A voter that is silent for 1 s is disconnected, and then no drain is awaited | In placement's model |
 
 ## Failed: moves onto busy gateways
 

@@ -8,6 +8,8 @@
 
 **Tests.** `TestStarvedVoterLeadsNoChild`, `TestAssignLeadersFollowsAvailableCPU`, `TestLeaderThatSaturatesItsShareOfTheCoresYieldsOnlyToMoreCPU`, and those in internal/cluster/placement/available_cpu_test.go.
 
+**Result.** The tester's script passed three runs of three, with no failed request and a median second's p99 of 86, 103 and 88 ms.
+
 **Cost.** One number in health samples and reports. A voter whose estimate dips at the cutover leads no child until relief or balance gives it one.
 
 **What failed.** The split's rule alone passed the simulation, but 692,732 requests failed in the tester's script, because placement then moved two leaders to the starved voter.

@@ -75,6 +75,20 @@ So receiving took all their CPU, and commits took 1.7 s. The credits then grew w
 
 The last row alone passes `TestStarvedVotersServeNearTheirCapacity`, which was the known bug's test. The others have unit tests in internal/node/gateway/slow_leader_test.go and `TestServiceHasTheCoresThatASaturatedProcessGets`. They were not measured one by one.
 
+### Results
+
+The same set-up at `nice` 13, about 5% of a core each. Writes/s over 12 s, with the builds alternating. The closed loop has 1,600 callers.
+
+| Build | Closed loop | 20,000/s offered | Share | Unknown writes |
+|---|---|---|---|---|
+| dfe8f7e1 | 4,310; 3,503; 4,516 | 2,527; 2,647; 2,203 | 59; 76; 49% | 21,060; 7,600; 11,723 |
+| Fixed | 4,139; 5,676; 4,685 | 7,065; 1,850; 3,388 | 171; **33**; 72% | 177; 9,040; 6,357 |
+| With the first two failed changes below; an earlier series | 3,762; 4,728; 7,226 | 5,865; 8,282; 5,046 | 156; 175; 70% | 1,162; 255; 2,580 |
+
+**So the target of 70% is met in two runs of three.** No second of the fixed build's runs was without a write, but some had under 200. On 160 one-core machines, three sales of 10,000/s had 368,548 failed or unknown requests before and 94,417 with the last row's build, in one run each; one sale still served under 1,500/s for 5 s.
+
+What stands in the way, by inference: each of these runs had a hand-over between equally starved voters, and a new leader gets 256 requests from each gateway, over a second of its work, before it can grant anything. The last row bounded that. It needs a way to tell a starved leader from a distant one before the first reply.
+
 ### What failed
 
 - **Closing a flow's initial credit** when its first reply takes 200 ms, and **dropping to the least credit at any timeout.** A leader 300 ms away looks the same at first. `TestBusyShardCutsOverDespiteSlowReplication` paused for 3 s with the first, and failed 4 seeds of 10 with the second, against 1 without either.
