@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,18 +34,23 @@ func TestRequestsLeaveStuckReplicaOfTheirGateway(t *testing.T) {
 		for range 12 {
 			client := s.NewSelectingClient()
 			s.repeat(100*time.Millisecond, &isStopped, func() {
-				key, start := fmt.Sprint("key", requestCount, "#"), s.Elapsed()
-				begun := s.History.Begin([]*pb.Request{NewIncrement(key), NewGet(key)}[s.Rand().IntN(2)])
-				requestCount++
-				client.retry(begun.Request, requestTimeout, func(response *pb.Response) {
-					begun.Finish(response)
+				key, start := fmt.Sprint("key", requestCount%128, "#", requestCount), s.Elapsed()
+				request, finish := NewIncrement(key), func(response *pb.Response) { s.Equal([]int64{1, 1}, response.Counters) }
+				if requestCount++; requestCount%5 == 0 { // It needs a coordinator, and the History models only single partitions.
+					request.Txn.Mutations = slices.Concat(NewIncrement("a"+key).Txn.Mutations, NewIncrement("b"+key).Txn.Mutations)
+				} else {
+					begun := s.History.Begin([]*pb.Request{request, NewGet(key)}[s.Rand().IntN(2)])
+					request, finish = begun.Request, begun.Finish
+				}
+				client.retry(request, requestTimeout, func(response *pb.Response) {
+					finish(response)
 					maxLatency = max(maxLatency, s.Elapsed()-start)
 				})
 			})
 		}
-		s.RunFor(2 * time.Second)
+		s.RunFor(time.Second)
 		release := stall(s)
-		s.RunFor(3 * time.Second)
+		s.RunFor(2 * time.Second)
 		isStopped = true
 		release() // The replica then answers the calls that were recalled.
 		s.RunFor(time.Second)

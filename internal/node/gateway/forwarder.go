@@ -312,7 +312,7 @@ func (f *forwarder) isMisdirected(pending *forward, c *call, route *pb.Route, no
 		now-pending.time < busyParentTimeout && !f.isSilent(pending, now):
 		return false
 	case isNewer && route.LeaderNodeId != 0:
-		return c.isRepeatable() || f.isSilent(pending, now)
+		return c.isRepeatable() || f.isSilent(pending, now) || pending.isStrandedPrepare(c, route, now)
 	}
 	// The search for a leader has met a failed member. One that works holds a call for up to electionWait.
 	return c.isRepeatable() && f.isSilent(pending, now-electionWait/2)

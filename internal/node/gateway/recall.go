@@ -19,10 +19,18 @@ type heldForwards struct {
 	forwards []*localForward
 }
 
-// isRecallable reports whether the call's sender starts again elsewhere, as a coordinator and a client
-// that keeps routes do. Any other would lose a result that may only be late.
-func (c *call) isRecallable() bool {
-	return c.forwarder == 0 && (c.Generation != 0 || c.message != nil && c.message.IsTxnStep())
+// isRecallable reports whether the call's sender loses no result that may only be late: a client
+// that keeps routes repeats its request elsewhere, and a coordinator aborts an attempt that it has not decided.
+func (c *call) isRecallable() bool { return c.forwarder == 0 && (c.Generation != 0 || c.isPrepare()) }
+
+func (c *call) isPrepare() bool {
+	return c.message.GetTxn().GetPhase().GetKind() == pb.TxnPhase_KIND_PREPARE
+}
+
+// isStrandedPrepare reports whether c should end on a deposed peer that is not silent. It cannot be
+// repeated, but may be given up. A parent returns its backlog at a cutover, and a wait for a lock is no stall.
+func (f *forward) isStrandedPrepare(c *call, route *pb.Route, now time.Duration) bool {
+	return c.isPrepare() && now-f.time >= leaderSilenceTimeout && route.Shard.Id == f.route.Shard.Id && f.isWaiting == nil
 }
 
 func (h *heldForwards) add(pending *localForward) {
