@@ -15,13 +15,13 @@ Such a replica loses its leadership, but returns no call. A gateway takes back i
 
 **Fix.** The gateway ends a call that is 0.7 s old, once its replica has not led for 0.2 s: a write as *unknown*, so that the client repeats it elsewhere. One atomic swap decides whether the gateway or the replica answers. A replica whose queue has run no tick for 0.6 s counts as absent.
 
-Only clients that keep routes, and coordinators, get that answer. A plain gRPC caller would lose a result that may only be late.
+Only clients that keep routes, and the prepares of transactions, get that answer. A plain gRPC caller would lose a result that may only be late.
 
 **A second cause.** The first test wrote across partitions by accident, and still took 3.1 s. A prepare has no write ID, so the gateway left it on a deposed peer that answered probes, for up to 4 s. It now ends after 0.7 s, unless it waits for a lock.
 
 **Rejected on paper.** A client cannot tell a stuck node from an overloaded shard, which holds requests for seconds. A node that withheld its answers to pings would send away all its clients for one replica.
 
-**Test.** `TestRequestsLeaveStuckReplicaOfTheirGateway` replaces the expected failure, whose mock no client could pass. It takes 3.1 s without the fix.
+**Test.** `TestRequestsLeaveStuckReplicaOfTheirGateway` replaces the expected failure, whose mock no client could pass. Without either fix, requests wait for its whole stall.
 
 **Cost.** One atomic store and one swap for each request that a node leads for its own clients, and 8 bytes.
 
