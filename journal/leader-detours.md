@@ -41,3 +41,7 @@ A node that can get under 40% of its cores, while its median fellow voter gets 1
 The node also publishes the highest rate for direct connections. From its few remaining requests it would otherwise infer an idle cluster, and tell light clients to dial leaders.
 
 `TestHomeClientsLeaveVoterWhileItIsStarvedOfCPU` covers this. Each client still sends the starved node a request every 5 s, to renew its advice. The TypeScript client and plain gRPC callers stay.
+
+## Clients of a collapsed shard
+
+In a run on 485 machines of one core, two on-sales collapsed on the same three voters. Their 128 clients sent 2 to 2.5 attempts a write, and dialed 4,400 times. The guess was that they had given up on their gateways, and flooded the voters with unbatched requests. The voters' metrics did not bear that out: each took at most 1,300 requests a second from clients, while it sent 6,000 to 11,000 messages a second to other nodes' gateways. So the clients' rule of last resort was left as it is. Limiting it to a few probes until a replica serves one was not built.
