@@ -19,6 +19,8 @@ Only clients that keep routes, and the prepares of transactions, get that answer
 
 **A second cause.** The first test wrote across partitions by accident, and still took 3.1 s. A prepare has no write ID, so the gateway left it on a deposed peer that answered probes, for up to 4 s. It now ends after 0.7 s, unless it waits for a lock.
 
+That change made seed 7 of `TestTransactionsUnderRandomFaults` report a torn transaction, as 1 of 100 further seeds did without it. A trace of seed 7 showed no such thing. Three attempts of one transaction had reserved its marker, so the marker's value was withheld and its record got a later version, as [the manual](../docs/transactions.md) allows. The checker now accepts that version, but only if the response lacks that counter.
+
 **Rejected on paper.** A client cannot tell a stuck node from an overloaded shard, which holds requests for seconds. A node that withheld its answers to pings would send away all its clients for one replica.
 
 **Test.** `TestRequestsLeaveStuckReplicaOfTheirGateway` replaces the expected failure, whose mock no client could pass. Without either fix, requests wait for its whole stall.

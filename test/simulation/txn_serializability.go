@@ -58,13 +58,13 @@ type serialGraph struct {
 
 var never = instant{math.MaxInt64, math.MaxInt64}
 
-func newSerialGraph(c *Cluster, operations []serialOperation) *serialGraph {
+func newSerialGraph(c *Cluster, operations []serialOperation, final map[string]*pb.Record) *serialGraph {
 	g := &serialGraph{cluster: c, states: map[string][]keyState{}, instants: map[int64]*serialNode{}}
 	slices.SortStableFunc(operations, func(a, b serialOperation) int { return cmp.Compare(a.version, b.version) })
 	nodes := make([]*serialNode, len(operations))
 	for index, o := range operations {
 		nodes[index] = g.addInterval(o, o.call, o.getEnd())
-		g.addWrites(nodes[index], o)
+		g.addWrites(nodes[index], o, final)
 	}
 	for index, o := range operations {
 		g.addReads(nodes[index], o)
@@ -106,7 +106,7 @@ func (g *serialGraph) appendState(key []byte, state keyState) {
 	g.states[string(key)] = append(states, state)
 }
 
-func (g *serialGraph) addWrites(node *serialNode, o serialOperation) {
+func (g *serialGraph) addWrites(node *serialNode, o serialOperation, final map[string]*pb.Record) {
 	for _, mutation := range o.Request.Txn.GetMutations() {
 		if o.version == 0 || mutation.Kind == pb.Mutation_KIND_GET || isCounter(mutation.Key) {
 			continue
@@ -116,8 +116,8 @@ func (g *serialGraph) addWrites(node *serialNode, o serialOperation) {
 			g.cluster.Failf("%s got version %d twice: %v", mutation.Key, o.version, o)
 		}
 		state := keyState{writer: node, version: o.version, isPresent: mutation.Kind != pb.Mutation_KIND_DELETE, value: mutation.Value}
-		if isMarker(mutation.Key) {
-			state.value = []byte("1")
+		if isMarker(mutation.Key) { // findVersion has checked its version.
+			state.value, state.version = []byte("1"), final[string(mutation.Key)].GetVersion()
 		}
 		if g.appendState(mutation.Key, state); mutation.TtlMs > 0 {
 			expiry := g.addNode(fmt.Sprintf("the expiry of %s at version %d", mutation.Key, o.version))
