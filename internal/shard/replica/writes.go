@@ -127,7 +127,7 @@ func (w *writePipeline) startFetches() {
 		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) == 0 {
 			continue
 		}
-		f := &fetch{Calls: calls, IsLarge: isLarge, Arrival: calls[0].GetDeadline().Arrival}
+		f := &fetch{Calls: calls, IsLarge: isLarge, Arrival: calls[0].GetDeadline().Arrival, CreditWait: calls[0].GetDeadline().CreditWait}
 		watched := l.lease.getWatchedRanges()
 		rangeExpiries := l.expiries.listRangeExpiries(calls, watched)
 		w.startFetch(f, size, func(source kv.FetchSource, logTime ids.Timestamp) error {

@@ -40,6 +40,8 @@ type Fetch[C any] struct {
 	IsLarge bool
 	// Arrival is when the oldest call was admitted.
 	Arrival time.Duration
+	// CreditWait is how long that call then waited for credit, outside the leader.
+	CreditWait time.Duration
 	// Expiry is when the first call is too late to be evaluated. The task may lower it.
 	Expiry time.Duration
 
@@ -197,7 +199,7 @@ func (p *Pipeline[C]) RemoveFetched(cutoff time.Duration) (calls []C) {
 	return calls
 }
 
-// GetExecuting returns the number of unanswered calls, and the arrival of the oldest, or now.
+// GetExecuting returns the number of unanswered calls, and when the oldest reached the leader, or now.
 // It omits large writes that wait for a turn, because their wait predicts nothing for small ones.
 func (p *Pipeline[C]) GetExecuting(now time.Duration) (callCount int, arrival time.Duration) {
 	callCount, arrival = p.unevaluatedCalls, now
@@ -205,12 +207,12 @@ func (p *Pipeline[C]) GetExecuting(now time.Duration) (callCount int, arrival ti
 		if f.IsLarge && p.isLargeWriteWaiting() {
 			callCount -= len(f.Calls)
 		} else if len(f.Calls) > 0 {
-			arrival = min(arrival, f.Arrival)
+			arrival = min(arrival, f.Arrival+f.CreditWait)
 		}
 	}
 	for _, proposal := range p.proposals {
 		if len(proposal.Calls) > 0 {
-			callCount, arrival = callCount+len(proposal.Calls), min(arrival, proposal.Arrival)
+			callCount, arrival = callCount+len(proposal.Calls), min(arrival, proposal.submitTime)
 		}
 	}
 	return callCount, arrival

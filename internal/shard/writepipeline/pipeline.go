@@ -81,6 +81,8 @@ type Proposal[C any] struct {
 	FetchDuration time.Duration
 	index         ids.Index
 	lastVersion   ids.Version
+	// submitTime is when the oldest call reached the leader.
+	submitTime time.Duration
 	// windowBytes is what awaited commit when it was proposed, itself included.
 	windowBytes int
 	sharedEntry windowEntry
@@ -180,9 +182,9 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		callCount, fetchedBytes = callCount+len(f.Calls), fetchedBytes+f.size
 	}
 	p.evaluator.ReserveEntry(min(fetchedBytes, limitBytes))
-	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]kv.Outcome, callCount)}
+	next = &Proposal[C]{Time: now, Arrival: now, submitTime: now, Calls: make([]C, 0, callCount), Outcomes: make([]kv.Outcome, callCount)}
 	for _, f := range fetched {
-		next.Arrival = min(next.Arrival, f.Arrival)
+		next.Arrival, next.submitTime = min(next.Arrival, f.Arrival), min(next.submitTime, f.Arrival+f.CreditWait)
 		if len(f.Calls) > 0 {
 			next.FetchDuration = max(next.FetchDuration, f.Duration)
 		}

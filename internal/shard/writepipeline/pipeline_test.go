@@ -92,6 +92,19 @@ func newIncrement() *pb.Request {
 	return newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_INCREMENT, Delta: 1})
 }
 
+// A child's leader would otherwise take its parent's backlog for its own slow commits, and refuse forwarded writes.
+func TestWaitForCreditIsNoPartOfExecution(t *testing.T) {
+	l := newTestLeader(t)
+	submitTime, f := l.now, l.runFetch(newIncrement())
+	f.Arrival, f.CreditWait = submitTime-5*time.Second, 5*time.Second
+	require.Empty(t, l.FinishFetch(f))
+	_, start := l.GetExecuting(l.now)
+	require.Equal(t, submitTime, start)
+	require.NotNil(t, l.proposeIfDue())
+	_, start = l.GetExecuting(l.now)
+	require.Equal(t, submitTime, start)
+}
+
 func TestEachWriteSeesAllEarlierOnesInAnyInterleaving(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := newTestLeader(t)
