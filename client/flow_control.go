@@ -59,7 +59,8 @@ func (d *dispatcher) claimRoom(call *call, connection *connection, now time.Dura
 
 // checkRoomWait returns why a call may wait no longer for room under limit, or nil.
 func checkRoomWait(call *call, limit *retry.InFlightLimit, now time.Duration) *pb.Failure {
-	if !call.isWaitingForRoom() {
+	// A refusal cannot end a write in doubt, and would only cost it its position.
+	if !call.isWaitingForRoom() || call.retry.IsInDoubt() {
 		return nil
 	}
 	wait, maxWait := now-call.roomWaitStart, call.deadline-call.retry.GetLastAttemptTime(call.getTimeout())-call.roomWaitStart

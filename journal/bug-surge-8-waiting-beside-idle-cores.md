@@ -28,3 +28,10 @@ The target also left out the time confirmation and the fetch. With fetches of 15
 | | After | 0 | 458 | 75; 6; 71; 80 | 12% |
 
 **Tests.** `TestBusyLeaderWithSlowFollowersLeavesNoBacklogInGateways`, `TestSlowFetchesLeaveNoBacklogInGateways`, `TestSaturatedNodeWithSlowFollowersGrantsWhatItsCoresCanServe`. `TestSlowCommitsRaiseCreditsOnlyWhileCoresAreIdle` moved to the credits, where it now runs the feedback loop.
+
+**A true overload** got no worse. One shard on half a core, 140,000 writes/s from 1,000 clients, alternating, before and after. The drivers fell behind at times, which causes unknown writes in both builds.
+
+| Timeout | Applied, thousands a second | Unknown | A quiet shard's p99, ms |
+|---|---|---|---|
+| 200 ms | 74, 74, 84; 90, 94, 87 | 11,059, 5,530, 16,075; 7,267, 17,321, 4,239 | 80, 94, 92; 68, 71, 97 |
+| 10 s, one run | 83; 135 | 0; 0 | 293; 244 |

@@ -12,7 +12,6 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // offerLargeWrites overloads one shard on nodes of 512 MiB in an open loop, with the default timeout.
@@ -46,9 +45,11 @@ func offerLargeWrites(t *testing.T, clientCount int) map[pb.Outcome]int {
 	return outcomeCounts
 }
 
-// A client with few writes in flight has no window to close, so its retries reach the gateways.
-func TestKnownBugOverloadOfLargeWritesFromManyClientsEndsUnknown(t *testing.T) {
+// A client with few writes in flight has no window to close.
+func TestOverloadOfLargeWritesFromManyClientsEndsRejected(t *testing.T) {
 	skipWithoutSaturate(t)
-	few, many := offerLargeWrites(t, 20), offerLargeWrites(t, 1000)
-	knownbugs.ExpectFailure(t, "LOAD-42", many[pb.Outcome_OUTCOME_UNKNOWN] > 10, fmt.Sprintf("the outcomes were %v from 1,000 clients, and %v from 20", many, few))
+	outcomeCounts := offerLargeWrites(t, 1000)
+	t.Log(outcomeCounts)
+	require.Positive(t, outcomeCounts[pb.Outcome_OUTCOME_REJECTED])
+	require.LessOrEqual(t, outcomeCounts[pb.Outcome_OUTCOME_UNKNOWN], 10)
 }

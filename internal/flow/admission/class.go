@@ -31,6 +31,9 @@ const (
 // IsWrite reports whether c is a class of writes that need admission.
 func (c Class) IsWrite() bool { return c <= InDoubtLargeWrites }
 
+// IsInDoubt reports whether c is a class of writes that may have applied.
+func (c Class) IsInDoubt() bool { return c == InDoubtWrites || c == InDoubtLargeWrites }
+
 // IsCostly reports whether c is a class of large writes or costly reads.
 func (c Class) IsCostly() bool {
 	return c == LargeWrites || c == InDoubtLargeWrites || c == CostlyReads

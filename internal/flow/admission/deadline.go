@@ -43,6 +43,8 @@ type Deadline struct {
 	IsForwarded bool
 	// IsUncongested says that the leader's node had no queue at Arrival, so the commit needs no margin for one.
 	IsUncongested bool
+	// IsInDoubt says that a refusal may end the write as unknown. New writes must not take all memory from it.
+	IsInDoubt bool
 }
 
 // NewDeadline returns the Deadline of a request with the given remaining_ms.

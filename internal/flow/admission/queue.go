@@ -31,8 +31,8 @@ type Queue[T Item] struct {
 	nextExpiry time.Duration
 
 	// As of the last Update.
-	account *budget.Account
-	isFull  bool
+	account           *budget.Account
+	isFull, canExceed bool
 }
 
 type entry[T Item] struct {
@@ -59,13 +59,14 @@ func (q *Queue[T]) GetDelay(now time.Duration) time.Duration {
 func (q *Queue[T]) Update() {
 	q.account.Set(q.byteCount)
 	q.isFull = !q.account.HasRoom(0)
+	q.canExceed = q.isFull && q.account.CanExceed()
 }
 
 // Push appends item, or returns why it is refused.
 func (q *Queue[T]) Push(item T) *pb.Failure { return q.push(item, item.GetDeadline(), item.GetSize()) }
 
 func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
-	if q.isFull {
+	if q.isFull && (!deadline.IsInDoubt || !q.canExceed) {
 		return FullFailure
 	}
 	q.entries = append(q.storage.Grow(q.entries, 1), q.addEntry(item, deadline, size))

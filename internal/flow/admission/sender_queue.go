@@ -64,7 +64,7 @@ func (q *SenderQueue[T]) Push(items []T, now time.Duration) (refusals []Refusal[
 	if len(q.entries) == 0 {
 		q.endIdlePeriod(now)
 	}
-	if !q.account.HasRoom(0) {
+	if !q.account.HasRoom(0) && (len(items) == 0 || !items[0].GetDeadline().IsInDoubt || !q.account.CanExceed()) {
 		q.backlog.recordFullQueue(now)
 		for _, item := range items {
 			refusals = append(refusals, Refusal[T]{item, FullFailure})

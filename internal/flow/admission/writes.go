@@ -74,7 +74,7 @@ func (w *WriteQueue[T]) Update(executingCount int, age, now time.Duration) {
 // Push appends item, or returns why it is refused.
 func (w *WriteQueue[T]) Push(item T) *pb.Failure {
 	deadline, size := item.GetDeadline(), item.GetSize()
-	if deadline.Timeout != 0 && deadline.Timeout < w.minTimeout {
+	if deadline.Timeout != 0 && deadline.Timeout-deadline.CreditWait < w.minTimeout {
 		return TooSlowFailure
 	}
 	return w.queues[GetWriteClass(size)].push(item, deadline, size)

@@ -38,6 +38,7 @@ func TestWriteThatWouldCommitAfterItsTimeoutIsRefused(t *testing.T) {
 	queue.Update(10_000, time.Second, time.Hour+time.Second)
 	require.Equal(t, TooSlowFailure, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 1500)}))
 	require.Nil(t, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 10_000)}))
+	require.Equal(t, TooSlowFailure, queue.Push(testItem{Deadline: Deadline{Arrival: time.Hour, Timeout: 2500 * time.Millisecond, CreditWait: time.Second}}))
 }
 
 func TestRequeueReturnsEachWriteToItsClass(t *testing.T) {
@@ -47,4 +48,23 @@ func TestRequeueReturnsEachWriteToItsClass(t *testing.T) {
 	items, _, _ := queue.PopSmall(2, 1<<20, 0)
 	require.Equal(t, []testItem{small}, items)
 	require.Equal(t, 1, queue.Len())
+}
+
+func TestWritesInDoubtMayExceedAFullPoolByAQuarter(t *testing.T) {
+	const poolBytes, writeBytes = 1 << 20, 32 << 10
+	pool := budget.NewPool(poolBytes)
+	leaderQueue, senderQueue := NewWriteQueue[testItem](pool), NewSenderQueue[testItem](pool)
+	for _, push := range []func(testItem) bool{
+		func(item testItem) bool { leaderQueue.Update(0, 0, 0); return leaderQueue.Push(item) == nil },
+		func(item testItem) bool { return len(senderQueue.Push([]testItem{item}, 0)) == 0 },
+	} {
+		for isInDoubt, expectedBytes := range []int{poolBytes / 4 * 3, poolBytes / 4 * 5} {
+			for push(testItem{Deadline: Deadline{IsInDoubt: isInDoubt == 1}, size: writeBytes}) {
+				continue
+			}
+			usedBytes, _ := pool.GetUsage()
+			require.InDelta(t, expectedBytes, usedBytes, 2*writeBytes)
+		}
+		leaderQueue.RemoveAll()
+	}
 }

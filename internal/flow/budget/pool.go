@@ -106,6 +106,9 @@ func (a *Account) HasRoom(byteCount int) bool {
 	return int64(byteCount) <= freeBytes && used <= freeMultiple*freeBytes
 }
 
+// CanExceed reports whether the pool is exceeded by less than a quarter. It is for work whose refusal is costly.
+func (a *Account) CanExceed() bool { return a.pool.getFreeBytes() > -a.pool.limitBytes.Load()/4 }
+
 // TryAdd charges byteCount bytes if the account has room for them. Concurrent calls
 // never take the same room, unless they are for less than the pool's unit.
 func (a *Account) TryAdd(byteCount int) bool {

@@ -99,7 +99,7 @@ func (c *call) GetSize() int { return c.size }
 func (c *call) GetDeadline() admission.Deadline {
 	deadline := admission.NewDeadline(c.arrival, c.RemainingMs)
 	deadline.IsForwarded, deadline.CreditWait, deadline.SenderDelay = c.forwarder != 0, c.creditWait, c.senderDelay
-	deadline.IsUncongested = c.isUncongested
+	deadline.IsUncongested, deadline.IsInDoubt = c.isUncongested, c.class.IsInDoubt()
 	return deadline
 }
 

@@ -63,6 +63,8 @@ type InFlightLimit struct {
 	// pause is the last one of this overload, or zero. It lasts until pauseEnd. After a pause, acceptedBytes
 	// outlasts overloadEnd and doubles in each round trip, because the flow's whole backlog would be refused again.
 	pause, pauseEnd time.Duration
+	// isInDoubt is that of the Flow. Its pauses do not grow, because only an answer can end its writes.
+	isInDoubt bool
 }
 
 // HasRoom reports whether another attempt may be sent.
@@ -131,7 +133,9 @@ func (l *InFlightLimit) recordRefusal(byteCount int, advisedDelay, now time.Dura
 	}
 	l.acceptedBytes = max(l.acceptedBytes-byteCount, l.floorBytes)
 	if byteCount >= admission.MinLargeWriteBytes && l.acceptedBytes < max(byteCount, minInFlightBytes) && now >= l.pauseEnd {
-		l.pause = min(max(2*l.pause, advisedDelay), maxPause)
+		if l.pause = min(max(2*l.pause, advisedDelay), maxPause); l.isInDoubt {
+			l.pause = min(advisedDelay, maxPause)
+		}
 		l.pauseEnd = now + l.pause
 	}
 	l.overloadEnd = max(now, l.pauseEnd) + inFlightWindow
@@ -164,6 +168,6 @@ func (s *InFlightLimits) Get(flow Flow, now time.Duration) *InFlightLimit {
 		})
 		s.keptCount = len(s.limits)
 	}
-	s.limits[flow] = &InFlightLimit{updateTime: now}
+	s.limits[flow] = &InFlightLimit{updateTime: now, isInDoubt: flow.IsInDoubt}
 	return s.limits[flow]
 }

@@ -153,3 +153,17 @@ func TestOneRefusalOfALargeWritePausesOnlyForTheAdvisedDelay(t *testing.T) {
 		require.True(t, limit.HasRoom(now+admission.FullFailure.RetryDelay()))
 	}
 }
+
+func TestPausesOfWritesInDoubtDoNotGrow(t *testing.T) {
+	var limits InFlightLimits
+	for _, isInDoubt := range []bool{false, true} {
+		now := time.Hour
+		limit := limits.Get(Flow{IsInDoubt: isInDoubt}, now)
+		for range 2 {
+			limit.BeginAttempt(1 << 20)
+			limit.EndAttempt(1<<20, &pb.Response{Failure: admission.FullFailure}, now)
+			now += admission.FullFailure.RetryDelay()
+		}
+		require.Equal(t, isInDoubt, limit.HasRoom(now))
+	}
+}

@@ -25,8 +25,8 @@ const (
 	// retries of a long stall do not take the CPU that its backlog needs.
 	maxBacklogDoublings = 2
 	// A refused request is not sent again in the last three quarters of its timeout, up to maxLastAttemptTime.
-	// A large write has maxLargeLastAttemptTime instead, because it also waits behind others in the sockets.
-	maxLastAttemptTime, maxLargeLastAttemptTime = 500 * time.Millisecond, 1500 * time.Millisecond
+	// A large write has a third, up to maxLargeLastAttemptTime, because it may wait in its socket until the node has memory for it.
+	maxLastAttemptTime, maxLargeLastAttemptTime = 500 * time.Millisecond, 3 * time.Second
 	// maxTimeoutDoublings caps an attempt's timeout at eight times the first.
 	maxTimeoutDoublings = 3
 )
@@ -158,7 +158,7 @@ func (s *State) CheckLateRetry(timeout, remaining time.Duration) *pb.Response {
 // GetLastAttemptTime returns what must remain of timeout for a request to be sent to a busy shard.
 func (s *State) GetLastAttemptTime(timeout time.Duration) time.Duration {
 	if s.IsLargeWrite {
-		return min(timeout/4*3, max(maxLastAttemptTime, timeout/4), maxLargeLastAttemptTime)
+		return min(timeout/4*3, max(maxLastAttemptTime, timeout/3), maxLargeLastAttemptTime)
 	}
 	return min(timeout/4*3, maxLastAttemptTime)
 }

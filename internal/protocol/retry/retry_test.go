@@ -167,11 +167,11 @@ func TestLateRetryOfRefusedWriteEndsAsRejected(t *testing.T) {
 	require.Nil(t, state.CheckLateRetry(timeout, time.Millisecond), "only another attempt can end the doubt")
 }
 
-func TestRefusedLargeWriteIsNotSentInItsLastSecond(t *testing.T) {
+func TestRefusedLargeWriteIsNotSentInItsLastSeconds(t *testing.T) {
 	for _, isLargeWrite := range []bool{false, true} {
 		state, refusal := State{IsWrite: true, IsLargeWrite: isLargeWrite}, newRejection(pb.Failure_REASON_OVERLOADED)
 		state.BeginAttempt()
-		decision := state.FitDeadline(state.Decide(refusal, &Budget{}, returnHalf), 10*time.Second, time.Second)
+		decision := state.FitDeadline(state.Decide(refusal, &Budget{}, returnHalf), 10*time.Second, 2*time.Second)
 		require.Equal(t, isLargeWrite, decision.Result != nil)
 	}
 }
