@@ -63,7 +63,7 @@ The slow verdicts at round trips of 41 to 82 ms looked false, but in the cases t
 | The split began 1.5 to 1.7 s into the surge, since the fast detector wanted 75% of the cores for the process alone | Busy cores suffice, if the process has 35% | 0.5 s in the next run |
 | Writes waited 0.5 to 1.1 s in gateways for 13 s, with demand equal to service, and nothing was saturated | A mean wait for credit of 250 ms is a backlog | Unit test |
 | The dead node had also led the system shard, whose new leader waited 4 s for its report | Relief alone may run after 1 s, once most nodes have reported | In the directory's model, under 3 s from the death |
-| After a voter lost power, its children's moves began 2.4 to 3.4 s after the cutover, in four runs of four. By reading, they waited for the backlog to drain, since that voter counted as connected | A voter that is silent for 1 s is disconnected, and then no drain is awaited | In placement's model |
+| After a voter lost power, its children's moves began 2.4 to 3.4 s after the cutover, in four runs of four. By reading, they waited for the backlog to drain, since that voter counted as connected | A voter that is silent for 1 s is disconnected, and then no drain is awaited | 0.2 to 0.7 s on the fleet |
 
 ## Failed: moves onto busy gateways
 
@@ -75,6 +75,10 @@ On six one-core nodes at 120,000 writes/s, the three other nodes are saturated a
 | With | 9; 8; 6 | 145,305; 24,587; 0 | 10.3; 10.2; 6.2 |
 
 A cluster without idle CPU gains nothing from a copy, so this was removed.
+
+## Where that leaves the surge
+
+With these changes and others of the same day, the fleet's default run failed no request, and the sale's p99 was under 1 s after 8 s. With a competing process, three runs of the surge on quiet hosts failed none, but **the whole job failed 546,350**. Its only healthy voter had a cold cache, and its disk served both the rows and all copies, which took up to 24 s. In two of the quiet runs, the leader served the sale unsplit until it died, and the p99 then stayed at 1 to 7 s for the last 16 s. So the target of 16 s is missed with a competitor.
 
 ## Not done
 
