@@ -43,7 +43,9 @@ A snapshot is applied state, which is committed, so an old one is not wrong. It 
 | Simulated: the source gets no pulls | the move fails after 2 minutes | under 4 s |
 | Four moves of 96 MiB from one leader, with every node's reads slowed to 64 MiB/s by a patch; one run | 6.3 s, by arithmetic | 5.2 s |
 
-**On the fleet, the first version wasted 290 MB in three races**, and one was won by the starved voter. That build did not yet use the available CPU. A starved voter now challenges no healthy one.
+**On the fleet, the first version wasted 290 MB in three races**, and one was won by the starved voter. That build did not yet use the available CPU.
+
+**Excluding the starved voter altogether went too far.** In a later run, the only healthy voter's page cache was cold, and its disk also served the writes' rows. It sent about 100 MB/s, the last child's move ended 28 s after the surge, and 546,000 requests failed. In another it was fast enough: 16 s, and none failed. So a starved voter now challenges a source that has been slow for 3 s. This last change has only a unit test, and was not measured.
 
 Two sources that become free together still both send for up to 2 s. In two such runs, that cancelled 87 and 96 MB beside the 404 that were needed.
 

@@ -20,6 +20,9 @@ const (
 	minSourceWaitShare       = 0.7
 	// The delay before the next challenge doubles with each, so futile ones take a bounded share of a long snapshot.
 	maxChallengeDelay = time.Minute
+	// A voter with clearly less CPU than the source challenges it only after minStarvedWindowCount slow windows in a row.
+	// Its snapshot delays the commits that need it, but it has a disk of its own.
+	minStarvedWindowCount = 3
 )
 
 // Attempt is the progress of one voter's snapshot for a learner.
@@ -40,6 +43,7 @@ type SourceRace struct {
 	windowAttempts    []Attempt
 	windowStart       time.Duration
 	challengeCount    int
+	slowWindowCount   int
 	nextChallengeTime time.Duration
 }
 
@@ -64,8 +68,11 @@ func (r *SourceRace) Decide(view View, learner *pb.Replica, attempts []Attempt, 
 	if len(attempts) > 1 {
 		return RaceDecision{Loser: findLoser(previous, attempts, duration)}
 	}
-	challengers := listChallengers(view, learner, attempts[0].Source)
-	if now < r.nextChallengeTime || len(challengers) == 0 || !isSourceSlow(previous[0], attempts[0], duration) {
+	if r.slowWindowCount++; !isSourceSlow(previous[0], attempts[0], duration) {
+		r.slowWindowCount = 0
+	}
+	challengers := listChallengers(view, learner, attempts[0].Source, r.slowWindowCount >= minStarvedWindowCount)
+	if now < r.nextChallengeTime || len(challengers) == 0 || r.slowWindowCount == 0 {
 		return RaceDecision{}
 	}
 	challenger := challengers[r.challengeCount%len(challengers)]
@@ -103,10 +110,10 @@ func findLoser(previous, attempts []Attempt, duration time.Duration) ids.Replica
 }
 
 // listChallengers returns the voters that may race source, the best first. Each has applied the
-// leader's recent entries, is not recovering, and does not have clearly less CPU than source.
-func listChallengers(view View, learner *pb.Replica, source ids.ReplicaID) []*pb.Replica {
+// leader's recent entries, and is not recovering. Without includesStarved, none has clearly less CPU than source.
+func listChallengers(view View, learner *pb.Replica, source ids.ReplicaID, includesStarved bool) []*pb.Replica {
 	var sourceCoreCount float64
-	if member := view.Shard.FindReplica(source); member != nil {
+	if member := view.Shard.FindReplica(source); member != nil && !includesStarved {
 		sourceCoreCount = view.GetProgress(member).AvailableCoreCount
 	}
 	return rankSources(view, slices.DeleteFunc(listSources(view.Shard, ids.ReplicaID(learner.ReplacesReplicaId)), func(voter *pb.Replica) bool {

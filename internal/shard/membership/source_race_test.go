@@ -99,14 +99,27 @@ func TestSourceIsNotChallenged(t *testing.T) {
 		"the other voter is missing": setProgress(func(p *Progress) { p.HasResponded = false }),
 		"the other voter recovers":   setProgress(func(p *Progress) { p.IsBehind = true }),
 		"the other voter lags":       setProgress(func(p *Progress) { p.IsCurrent, p.Lag = false, 1000 }),
-		"the other voter is starved": func(m *raceModel) {
-			setProgress(func(p *Progress) { p.AvailableCoreCount = 1 })(m)
-			m.progressByNode[1] = Progress{AvailableCoreCount: 3}
-		},
 	} {
 		m := newRaceModel(t, 360*mebibyte, map[ids.ReplicaID]float64{1: 4 * mebibyte})
 		change(m)
 		m.runCopy()
 		require.Empty(t, m.challengers, name)
+	}
+}
+
+func TestStarvedVoterChallengesOnlyASourceThatStaysSlow(t *testing.T) {
+	for stallDuration, expected := range map[time.Duration][]ids.ReplicaID{2 * time.Second: nil, time.Minute: {2}} {
+		m := newRaceModel(t, 360*mebibyte, nil)
+		starved := currentProgress
+		starved.AvailableCoreCount = 1
+		m.progressByNode[1], m.progressByNode[2] = Progress{AvailableCoreCount: 3}, starved
+		m.getRate = func(source ids.ReplicaID, now time.Duration) float64 {
+			if source == 1 && now < stallDuration {
+				return 0
+			}
+			return 100 * mebibyte
+		}
+		m.runCopy()
+		require.Equal(t, expected, m.challengers)
 	}
 }
