@@ -41,7 +41,9 @@ So the last may end up to 7% later. The order is that of the times at which each
 
 **The first fix made the queue wait until the stream's transfer had submitted again** (63b73d74). In the next run on the fleet, a sole healthy voter sent 160 MB/s, where one had sent 320 before. That wait for a saturated core is the suspect, but the runs differ in much else. On one exclusive core and tmpfs, the two versions do not differ: 211, 204 and 150 MB/s with the wait, and 162, 172, 212 and 204 without.
 
-In those runs, 110,000 writes/s were offered to a voter whose partners were dead and starved. It served 8,000 to 28,000/s while it sent, and four of eight runs failed requests: 285, 667, 39,000 and 209,000. **Nothing bounds the share of a core that urgent snapshots take**, and SURGE-1 remains there.
+A later run on the fleet had a warm source at 320 MB/s again.
+
+In the local runs, 110,000 writes/s were offered to a voter whose partners were dead and starved. It served 8,000 to 28,000/s while it sent, and four of eight runs failed requests: 285, 667, 39,000 and 209,000. **Nothing bounds the share of a core that urgent snapshots take**, and SURGE-1 remains there.
 
 ## CPU (SIZE-5)
 
