@@ -35,8 +35,8 @@ const (
 	batchedIntervalFactor        = 4
 	// Beyond maxBatchDelay, a request gathers for no longer than its timeout divided by timeoutBatchDivisor.
 	timeoutBatchDivisor = 16
-	// Unless a node or the link needs a longer delay, a batch of minEagerRequests leaves once it has half of the
-	// connection's requests. Callers that wait for their responses would otherwise spend most of their time here.
+	// Unless a node or the link needs a longer delay, a batch of minEagerRequests reads leaves once it has half of the
+	// connection's requests. Their callers would otherwise spend most of their time here. Writes wait for a round anyway.
 	minEagerRequests = 12
 	// A batch above maxInlineBytes takes longer to write than a goroutine takes to start.
 	maxInlineBytes = 16 << 10
@@ -47,6 +47,7 @@ type encodedBatch struct {
 	rpc.Message  // nil: a batch is only sent, never decoded
 	data         []byte
 	requestCount int
+	hasWrite     bool
 }
 
 // encodedBatches is shared, so that an idle connection holds no buffer, and a busy one gets one from the CPU's cache.
@@ -137,6 +138,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 	batch.data = slices.Grow(data, size)[:len(data)+size]
 	_, _ = request.MarshalToSizedBufferVT(batch.data) // Fills the last size bytes; these messages cannot fail to encode.
 	batch.requestCount++
+	batch.hasWrite = batch.hasWrite || request.IsWrite()
 	// The cap lets a burst after an idle period be batched within a few requests.
 	s.meanInterval += (min(now-s.enqueuedAt, 4*s.getMaxBatchedInterval()) - s.meanInterval) / 4
 	s.enqueuedAt = now
@@ -219,7 +221,7 @@ func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
 func (s *sender) checkDue(now time.Duration) bool {
 	if len(s.queue) != 1 || s.unansweredCount == 0 || now >= s.dueTime ||
 		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > s.getMaxBatchedInterval() ||
-		s.queue[0].requestCount >= max(minEagerRequests, s.unansweredCount) && s.getBatchDelay() == minBatchDelay {
+		!s.queue[0].hasWrite && s.queue[0].requestCount >= max(minEagerRequests, s.unansweredCount) && s.getBatchDelay() == minBatchDelay {
 		return len(s.queue) > 0
 	}
 	if s.timerTime == 0 || s.dueTime < s.timerTime {

@@ -82,16 +82,17 @@ func TestSenderDoesNotHoldMostOfItsRequests(t *testing.T) {
 	for _, state := range []struct {
 		queuedCount, unansweredCount int
 		advisedDelay                 time.Duration
-		isDueExpected                bool
+		hasWrite, isDueExpected      bool
 	}{
-		{minEagerRequests, minEagerRequests, 0, true},
-		{minEagerRequests - 1, 1, 0, false},
-		{minEagerRequests, minEagerRequests + 1, 0, false},
-		{minEagerRequests, 1, maxBatchDelay, false},
+		{minEagerRequests, minEagerRequests, 0, false, true},
+		{minEagerRequests, minEagerRequests, 0, true, false},
+		{minEagerRequests - 1, 1, 0, false, false},
+		{minEagerRequests, minEagerRequests + 1, 0, false, false},
+		{minEagerRequests, 1, maxBatchDelay, false, false},
 	} {
 		// A pending timer keeps checkDue from setting one.
 		s := sender{
-			queue: []*encodedBatch{{requestCount: state.queuedCount}}, unansweredCount: state.unansweredCount,
+			queue: []*encodedBatch{{requestCount: state.queuedCount, hasWrite: state.hasWrite}}, unansweredCount: state.unansweredCount,
 			advisedDelay: state.advisedDelay, dueTime: minBatchDelay, timerTime: minBatchDelay,
 		}
 		require.Equal(t, state.isDueExpected, s.checkDue(0), "%+v", state)

@@ -8,7 +8,7 @@ The runs are `bench onsale --local-nodes 3 --freeze-automation --cores-per-node 
 |---|---|---|---|---|
 | | None | 776 to 883 | 1,163 to 1,341 | 0.65 |
 | An estimate spread the gets at 60% of the leader's cores, which divided each client's batches by three | Gets are spread only once the node has no idle core | 1,119, 1,080, 1,072 | 1,361, 1,386, 1,356 | 0.79 |
-| Callers waited for the client's batch timer while most of them were in that batch | A batch of 12 leaves once it has half of the connection's requests | 1,298, 1,241, 1,142, with 16 | the same | 0.91 |
+| Callers waited for the client's batch timer while most of them were in that batch | A batch of 12 reads leaves once it has half of the connection's requests | 1,298, 1,241, 1,142, with 16 | the same | 0.91 |
 | In a third of the runs, rounds of 2 ms passed their trial, because each caller spanned two. Those runs made 802 to 850 | No rounds during a flood of gets; a step's gets also prefetch their rows | 1,081 to 1,197 | 1,173 to 1,367 | 0.90 |
 | Some task always held the cork, so heartbeats and responses waited for its timeout | The flood bypasses it | 992 to 1,211 | 1,198 to 1,277 | 0.93 |
 
@@ -16,7 +16,7 @@ The second and third rows turned spreading off altogether. The last also had the
 
 **Tests.** `TestGetsAreSpreadOnlyWithoutAnIdleCore`, `TestSenderDoesNotHoldMostOfItsRequests` and `TestFloodOfGetsIsNotPaced`. The known bug's test now expects a ratio below 0.97, instead of 0.9.
 
-**Cost.** With the client's rule, 4,000 callers of the default mix made 415, 449 and 424 thousand requests a second, against 430, 426 and 418, with about a tenth more packets.
+**Cost.** At first the client's rule covered writes too. The default mix then made 415, 449 and 424 thousand requests a second, against 430, 426 and 418, with a tenth more packets. But in the only undisturbed pair of other mixes, `seat-maps` lost 1%, `failed-holds` 4% and `read-then-write` 7%. So a batch with a write waits as before. That last step was not measured.
 
 ## What failed
 
