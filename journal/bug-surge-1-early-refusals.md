@@ -13,7 +13,15 @@
 | 0.7 | 10 s | 23 s |
 | 0.83 | 15 s | 42 s |
 
-**Cost.** A lasting overload keeps its long waits for that much longer before it sheds load. The queue's memory is bounded as before.
+**In processes,** three nodes with a third of a core each took a surge of 12 to 14 s from 1,000 clients, with automation frozen. The builds alternated, and differ in other changes too. The capacity varied widely between runs, so only the pattern counts.
+
+| Requests/s | Failed before, thousands (unknown) | Now |
+|---|---|---|
+| 60,000 | 0; 186 (48) | 0; 0 |
+| 72,000 | 304 (0); 313 (11); 0 | 146 (302); 0; 0 |
+| 90,000 | 536 (477) | 535 (7,765) |
+
+**Cost.** A lasting overload keeps its long waits for that much longer before it sheds load. The queue's memory is bounded as before. When relief does not come, more writes end as *unknown* on starved gateways, as the last row shows. The sampled ones had been repeated or retried after 7 to 9 s, and that attempt was unanswered at the deadline. This was not fixed.
 
 **Why not longer.** The Go client, also that of v0.5.0, repeats an attempt after 8 s, which would put the whole backlog in doubt.
 
