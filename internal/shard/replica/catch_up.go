@@ -66,7 +66,7 @@ func (s raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 // truncated. If the replica itself needs them, Raft gets a placeholder, and no later output of the group is used.
 func (s raftLog) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if *s.damage == nil {
-		entries, err := s.Group.Entries(low, high, maxBytes)
+		entries, err := s.readWithinBudget(low, high, maxBytes)
 		switch {
 		case !errors.Is(err, raftlog.ErrCorrupt):
 			return entries, err
@@ -148,4 +148,17 @@ func (c *catchUpReader) resumeFollowers(index ids.Index) {
 			l.group.raft.ResumeAppends(id)
 		}
 	}
+}
+
+// readWithinBudget shortens Raft's read of an evicted backlog unless the pool has room for it. After a restart, all replicas read theirs at once.
+func (s raftLog) readWithinBudget(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	const unreservedBytes = 256 << 10
+	if maxBytes > raftgroup.MaxMessageBytes && s.IsEvicted(ids.Index(low)) {
+		account := s.replica.shared.Budget.UnappliedEntries.NewAccount()
+		defer account.Close()
+		if !account.TryAdd(int(min(int64(maxBytes), s.BytesAfter(ids.Index(low-1))))) {
+			maxBytes = unreservedBytes
+		}
+	}
+	return s.Group.Entries(low, high, maxBytes)
 }
