@@ -34,6 +34,29 @@ func TestUncontendedCounterOutlastsUnavailableHome(t *testing.T) {
 	})
 }
 
+// The caller repeats its checkout while the home is unavailable, so the later attempts meet the reservation of the first.
+func TestRetriesOfOneTransactionDoNotContendItsCounter(t *testing.T) {
+	runTxnScenarios(t, nameVariants("write ID", "idempotency key"), func(s txnScenario, identity string) {
+		request := newAdmission(0, 10)
+		if request.Txn.IdempotencyKey = []byte("order"); identity == "write ID" {
+			request.Txn.IdempotencyKey, request.Txn.WriteId = nil, s.NewClient().NewWriteID(requestTimeout)
+		}
+		first, resume := s.prepareTxn(request)
+		isolated := s.isolateHome()
+		const retryCount = 2
+		answeredCount := 0
+		for range retryCount {
+			s.other.Send(request, func(response *pb.Response) { answeredCount++; first.Finish(response) })
+		}
+		s.RunFor(1700 * time.Millisecond)
+		isolated.Release()
+		resume()
+		s.WaitUntil("the retries are answered", func() bool { return answeredCount == retryCount })
+		s.WaitUntil("the checkout applies", first.IsApplied)
+		s.Equal([]int64{1}, first.Response.Counters[:min(1, len(first.Response.Counters))])
+	})
+}
+
 // The home cannot be told to abort the first attempt. Its commit follows the second checkout, so its value of 1 would be wrong.
 func TestCommitAfterItsDeadlineGetsNewCounterValue(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {

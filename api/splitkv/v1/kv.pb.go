@@ -1771,9 +1771,10 @@ func (x *TxnRequest) GetPhase() *TxnPhase {
 // TxnAttempt is one run of two-phase commit. Only nodes send it, and the other Txn messages below.
 type TxnAttempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 128 random bits.
+	// A hash of the transaction's idempotency key or write ID, which its attempts share. It is random without those, and in v0.5.0.
 	IdHigh uint64 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
-	IdLow  uint64 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	// Random.
+	IdLow uint64 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	// The partition of the transaction's first mutation, whose log decides the attempt.
 	Home []byte `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
 	// When the first attempt began. An attempt waits for earlier transactions, and aborts later ones.

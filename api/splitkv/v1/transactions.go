@@ -90,6 +90,11 @@ func (id TxnAttemptID) Compare(other TxnAttemptID) int {
 	return cmp.Or(cmp.Compare(id.High, other.High), cmp.Compare(id.Low, other.Low))
 }
 
+// IsSameTransaction reports whether both are attempts of one transaction. It is a hint: see TxnAttempt.IdHigh.
+func (id TxnAttemptID) IsSameTransaction(other TxnAttemptID) bool {
+	return id == other || id.High != 0 && id.High == other.High
+}
+
 // ID returns the attempt's ID, or zero if a is nil.
 func (a *TxnAttempt) ID() TxnAttemptID { return TxnAttemptID{a.GetIdHigh(), a.GetIdLow()} }
 

@@ -62,7 +62,7 @@ func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetCluster
 
 func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
 	a := &attempt{transaction: t, sender: s, startTime: s.Runtime.Elapsed(), prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
-		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
+		IdHigh: cmp.Or(t.hashIdentity(), s.Runtime.Uint64()), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
 		PriorityMicros: int64(t.priority), DeadlineMicros: int64(now.Add(pb.TxnAttemptLifetime)),
 	}}
 	t.setCharge(t.byteCount)

@@ -3,8 +3,11 @@ package transactions
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -82,6 +85,21 @@ func (p *plan) addOperation(key []byte) *part {
 
 func (p *plan) hasWrite() bool {
 	return slices.ContainsFunc(p.parts, func(other part) bool { return other.hasWrite })
+}
+
+// hashIdentity is the same for the retries of a transaction, in any coordinator. It is zero if nothing identifies those.
+func (p *plan) hashIdentity() uint64 {
+	identity := make([]byte, 0, 128)
+	if key, id := p.txn.IdempotencyKey, p.txn.WriteId; len(key) > 0 {
+		identity = keys.AppendIdempotencyKey(identity, p.parts[homeIndex].partition, key)
+	} else if id.GetSequence() != 0 {
+		for _, field := range [...]uint64{id.ClientHigh, id.ClientLow, id.Sequence} {
+			identity = binary.LittleEndian.AppendUint64(identity, field)
+		}
+	} else {
+		return 0
+	}
+	return xxhash.Sum64(identity)
 }
 
 // listWrittenParticipants returns a range for each partition but the home in which the transaction writes.

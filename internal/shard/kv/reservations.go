@@ -18,7 +18,7 @@ import (
 // has settled: any later increment then follows it in the serial order, if it has committed. So an unavailable home does not stop the counter.
 
 const (
-	// A counter is contended for contentionPeriod after two attempts have met the same lock, or their reservations have overlapped.
+	// A counter is contended for contentionPeriod after two transactions have met the same lock, or their reservations have overlapped.
 	// That bridges the gaps between bursts, at each of which all would wait for one exclusive lock.
 	contentionPeriod = time.Second
 	// maxContentionCount bounds a contentionTable. A counter that it forgets is found again within two transactions.
@@ -44,10 +44,13 @@ func (e *Evaluator) observeContention(key hashedKey, write *Write) bool {
 		return phase.Kind == pb.TxnPhase_KIND_PREPARE && now < contention.endTime
 	}
 	holder, waiter := held.Intent.Attempt.ID(), phase.Attempt.ID()
+	if holder.IsSameTransaction(waiter) { // At most one of them commits, and they have the same home.
+		return held.Mode == statepb.TxnLock_MODE_RESERVED && !held.IsExact
+	}
 	isHomeSilent := write.order.GetPassesSettled() || contention.isPassed && contention.holder == holder
 	isPassed := held.IsExact && isHomeSilent && txntable.IsSettled(held.Intent, now)
 	isShared := held.Mode == statepb.TxnLock_MODE_RESERVED && (!held.IsExact || isPassed)
-	if isShared || contention.holder == holder && contention.waiter != waiter {
+	if isShared || contention.holder == holder && !contention.waiter.IsSameTransaction(waiter) {
 		contention.endTime = now.Add(contentionPeriod)
 	}
 	if e.contentions == nil || len(e.contentions) >= maxContentionCount {
