@@ -236,3 +236,7 @@ The default runs had their p99 under 1 s after 13 to 15 s. **The others were ten
 - In the last, the sale never split. Relief began to move the whole shard off its two starved followers, and a shard that moves for relief could not split. It was still overloaded when the nodes stopped, before the final check.
 - With a dead voter, the children's moves began 2.4 to 3.4 s after the cutover, and some waited 7 to 17 s for a slot.
 - The only healthy voter led all children and nine other shards, and sent every copy. Meanwhile the sale's goodput fell from 50,000 to between 12,000 and 25,000.
+
+## The main job after the changes
+
+The questions: where does the time go now, and does the surge survive a competing process once a starved follower's move yields to the split? Two fleets run the whole job, and a third only the surge, three times.
