@@ -240,3 +240,7 @@ The default runs had their p99 under 1 s after 13 to 15 s. **The others were ten
 ## The main job after the changes
 
 The questions: where does the time go now, and does the surge survive a competing process once a starved follower's move yields to the split? Two fleets run the whole job, and a third only the surge, three times.
+
+## 500 machines with paced gateways
+
+The question: does a voter set still collapse among 485 nodes, now that gateways pace what they send to a slow node? The load and the zone's loss are as before.
