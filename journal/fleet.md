@@ -241,6 +241,34 @@ The default runs had their p99 under 1 s after 13 to 15 s. **The others were ten
 
 The questions: where does the time go now, and does the surge survive a competing process once a starved follower's move yields to the split? Two fleets run the whole job, and a third only the surge, three times.
 
+The build was db05def0 with the changes that were about to land, two of which, for CPU, were later reverted.
+
+| | Default | Competing process | The same, surge only, on quiet hosts |
+|---|---|---|---|
+| Failed or unknown: the sale; others | 0; 0 | 546,350; 0 | 0; 0 in all three |
+| The children's moves begin after the cutover, s | 2.9 | 0.2 | 0.1; none; 0.7 |
+| Shards whole 80 s after the zone's loss | 82 of 139 | 61 of 134 | |
+
+- All failures came 9 to 27 s after the surge. The only healthy voter was a slow machine, which needed 2.6 times the CPU of an earlier run's for the same load, and its page cache was cold. Rows and copies shared its disk, so the copies got 70 to 85 MB/s, against 320 from a warm one. It served 16,000 to 33,000 writes/s. The starved voter's disk was idle, so it now takes a copy that has been slow for 3 s.
+- A fast leader on a quiet host serves 60,000/s unsplit. In two of the short runs, the shard split only after the script had killed that leader at 50 s, and its p99 was then 1 to 7 s until the run ended.
+- We suspected that the stream of copies had become slower. The warm run shows that it had not. Runs on different machines differ more than builds do.
+
 ## 500 machines with paced gateways
 
 The question: does a voter set still collapse among 485 nodes, now that gateways pace what they send to a slow node? The load and the zone's loss are as before.
+
+At 73fce4e4, one run, with every answer and the final state checked:
+
+| | 76cad195 | 96686c99 | 73fce4e4 |
+|---|---|---|---|
+| The sales' failed or unknown requests | 1,276,041, or 17% | 1,225,761, or 15% | 229,834, or 2.8% |
+| Sales that failed any, of 15 | 13 | 3 | 5 |
+| Others', of 28 to 31 million | 110,278 | 128,417 | 71,494 |
+
+Every sale had recovered 27 s after the surge, though four failed requests until then. After the zone's loss, two surviving voters fell behind for the remaining minute, with no idle time, 5,000 to 8,000 packets and up to 4,000 refusals a second. One sale failed requests throughout, and another for 15 s. The mean machine had 23% of its core idle then, and its node used 29%; the tunnel and the host took the rest. A third of the shards were whole again 55 s after the loss.
+
+What stands in the way is the cost of a packet, about 85 µs here. A sale's 64 clients have 64 different gateways, so its voters need most of their core for packets, and have none left for the moves that would relieve them. Choosing a sale's gateways from a few nodes is still not built.
+
+## The targets
+
+The question: does the newest build meet the fleet's targets, in three runs of three? Six fleets run the whole job side by side, three of them with the competing process. Machines differ more than builds, so those three then run the surge at dfe8f7e1. One of the others then runs 300,000/s.
