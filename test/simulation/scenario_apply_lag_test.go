@@ -155,3 +155,20 @@ func TestFollowerWithFullBacklogMemoryStillCompletesMajority(t *testing.T) {
 	}, withShortLog, withNodeOptions(func(o *node.Options) { o.Storage.TableBytes = 128 << 10 }),
 		withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(poolBytes) }))
 }
+
+func TestFollowerLogsNoBacklogThatItsDiskCouldNotFlush(t *testing.T) {
+	const poolBytes, spareBytes = 256 << 10, 1 << 20
+	runScenario(t, func(s *scenario) {
+		release := s.other.Stall("flush.write.before")
+		restoreDisk := s.other.FillDisk(smallReserveBytes + spareBytes)
+		stop := s.startBulkWrites(s.leader)
+		s.RunFor(4 * time.Second)
+		stop()
+		usage, err := s.other.Disk.GetDiskUsage("")
+		s.NoError(err)
+		s.Greater(usage.AvailBytes, uint64(smallReserveBytes))
+		release()
+		restoreDisk()
+	}, withNodeOptions(withSmallReserve), withNodeOptions(func(o *node.Options) { o.Storage.TableBytes = 128 << 10 }),
+		withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(poolBytes) }))
+}

@@ -60,7 +60,7 @@ func (g *Group) AdvanceCommit(committed ids.EntryID) {
 // listChanges returns the indexes of the configuration changes in (after, through].
 func (s *storage) listChanges(after, through ids.Index) (indexes []ids.Index) {
 	for after < through {
-		entries, err := s.Entries(uint64(after)+1, uint64(through)+1, maxApplyingBytes)
+		entries, err := s.Entries(uint64(after)+1, uint64(through)+1, MaxApplyingBytes)
 		if err != nil { // The log has closed, or has stopped the node.
 			return indexes
 		}

@@ -51,7 +51,7 @@ func (c *Committed) TryExtend(next Committed) bool {
 	return true
 }
 
-// restoreResponses overstates the released size by a few bytes. Understating it would lower maxApplyingBytes for good.
+// restoreResponses overstates the released size by a few bytes. Understating it would lower MaxApplyingBytes for good.
 func (c *Committed) restoreResponses() []*raftpb.Message {
 	if c.releasedBytes > 0 {
 		last := &raftpb.Entry{Index: new(uint64(c.Last)), Data: filler.Data[:c.releasedBytes%fillerBytes]}

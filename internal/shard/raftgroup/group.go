@@ -23,7 +23,8 @@ const (
 	// maxInflightBytes covers 200 MB/s at a round trip of 60 ms.
 	maxInflightBytes    = 12 << 20
 	maxInflightMessages = 512
-	maxApplyingBytes    = 16 << 20
+	// MaxApplyingBytes bounds the committed entries that await NotifyApplied.
+	MaxApplyingBytes = 16 << 20
 
 	// transferTicks is the number of calls of TickTransfer after which a transfer fails.
 	transferTicks = 20
@@ -130,7 +131,7 @@ func New(options Options) *Group {
 		Applied:                   uint64(options.Applied.Entry.Index),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             MaxMessageBytes,
-		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxCommittedSizePerReady:  MaxApplyingBytes,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightBytes,
 		CheckQuorum:               true,

@@ -74,7 +74,18 @@ func (g *group) findNode(id ids.ReplicaID) ids.NodeID {
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
-		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.hasDiskSpaceFor(message)
+		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.mayExtendBacklog() && g.hasDiskSpaceFor(message)
+}
+
+// mayExtendBacklog lets committed entries outgrow their pool only while the disk has space to flush the whole
+// log. Shards apply at different rates, and a segment is freed only once all of them have flushed its entries.
+func (g *group) mayExtendBacklog() bool {
+	r, account := g.replica, g.replica.applier.pendingAccount
+	if account.HasRoom(raftgroup.MaxApplyingBytes) || r.shared.estimateFreeBytes()-r.shared.Config.DiskReserveBytes >= r.shared.Log.UsedBytes() {
+		return true
+	}
+	backlogBytes := min(g.log.BytesAfter(r.applied.Entry.Index)-g.log.BytesAfter(g.commit), raftgroup.MaxApplyingBytes)
+	return account.HasRoom(max(int(backlogBytes)-account.GetUsedBytes(), 0))
 }
 
 func (g *group) processReady() {
