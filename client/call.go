@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
@@ -102,7 +101,7 @@ func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done 
 	now := readClock()
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
 	call.RequestBytes, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
-	call.retry.IsLargeWrite = request.IsWrite() && call.RequestBytes >= admission.MinLargeWriteBytes
+	call.retry.IsLargeWrite = request.IsWrite() && call.RequestBytes >= retry.MinLargeAttemptBytes
 	d.selector.PrepareCall(&call.Call)
 	call.otherShards = computeOtherShards(request.Txn, d.selector.Routes)
 

@@ -27,3 +27,23 @@
 **Tests.** `TestRefusalsOfLargeWritesFromManyClientsTakeLittleOfTheLink`, `TestLateRejectionsEndTheDoubtOnlyOnceEveryAttemptIsRejected`, `TestLargeWriteInDoubtWaitsBehindNoBacklog`, `TestRefusedLargeWriteIsNotSentInItsLastSeconds`, `TestWritesInDoubtMayExceedAFullPoolByAQuarter`, `TestPausesOfWritesInDoubtDoNotGrow`, and with `-saturate`, `TestOverloadOfLargeWritesFromManyClientsEndsRejected`.
 
 **Limits.** The pause is in the Go client, so earlier clients gain only the changes to writes in doubt. The pool `requests` can still fill, and leave a connection unread for over a second. A large write that waits in its client is now refused 3 s before a deadline of 10 s, not 0.5 s.
+
+## Writes below 16 KiB
+
+**Found by** the model tester `rclients`, which also wrote this fix. The pause and the longer last attempt began at the class of large writes, so the same overload in smaller writes still collapsed, and took a quiet shard with it. Both now begin at 4 KiB. Below 16 KiB, the pause needs a timeout from 8.6 s.
+
+| 1,000 clients, 14 s, a timeout of 10 s | Unknown before | Unknown after | Applied before and after, thousands |
+|---|---|---|---|
+| 12 KB, 360 MB/s | 255,688 | 0 in four | 133; 94 to 284 |
+| 12 KB, 500 MB/s | 219,697; 139,906 | 4; 0 | 121 to 132; 226 to 265 |
+| 5 KB, 300 MB/s | 290,895 | 0 | 303; 540 |
+
+The machine was crowded. Only the two runs with the fewest applied had the final code; the others lacked the condition on the timeout, which these loads meet, and two of them paused from 2 KiB.
+
+**Cost.** With 100 clients and 8 KB, two pairs of runs gave 1.11 and 0.81 times the goodput.
+
+**What failed.** A pause for any timeout lost 35 to 44% of that goodput with timeouts of 300 ms, in three pairs. The pause of large writes probably has such a cost too: with 20 KB and 300 ms, one pair gave 0.83 times the goodput of v0.5.0's client.
+
+**Test.** `TestRefusalsPauseMediumWritesOnlyWithLongTimeouts`.
+
+**What remains.** One of four more runs with 60 KB ended 250 writes as *unknown*, mostly writes in doubt that were refused until their deadlines. Writes below 4 KiB were not measured.

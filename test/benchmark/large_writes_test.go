@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // offerLargeWrites overloads one shard on nodes of 512 MiB in an open loop, with the default timeout.
@@ -52,4 +53,14 @@ func TestOverloadOfLargeWritesFromManyClientsEndsRejected(t *testing.T) {
 	t.Log(outcomeCounts)
 	require.Positive(t, outcomeCounts[pb.Outcome_OUTCOME_REJECTED])
 	require.LessOrEqual(t, outcomeCounts[pb.Outcome_OUTCOME_UNKNOWN], 10)
+}
+
+// Most runs end no write as unknown.
+func TestKnownBugOverloadOfLargeWritesSometimesEndsUnknown(t *testing.T) {
+	skipWithoutSaturate(t)
+	var outcomeCounts map[pb.Outcome]int
+	for run := 0; run < 4 && outcomeCounts[pb.Outcome_OUTCOME_UNKNOWN] == 0; run++ {
+		outcomeCounts = offerLargeWrites(t, 1000)
+	}
+	knownbugs.ExpectFailure(t, "LOAD-42", outcomeCounts[pb.Outcome_OUTCOME_UNKNOWN] > 0, fmt.Sprint("the last run's outcomes were ", outcomeCounts))
 }

@@ -28,6 +28,10 @@ const (
 	maxPause = 2 * time.Second
 )
 
+// MinLargeAttemptBytes is the size from which a refusal costs a node more in receiving than in deciding.
+// It is below the size of the class of large writes, because many clients' smaller ones can saturate a node too.
+const MinLargeAttemptBytes = 4 << 10
+
 // Flow is the requests that a shard admits or refuses together.
 type Flow struct {
 	Shard                        ids.ShardID
@@ -65,6 +69,8 @@ type InFlightLimit struct {
 	pause, pauseEnd time.Duration
 	// isInDoubt is that of the Flow. Its pauses do not grow, because only an answer can end its writes.
 	isInDoubt bool
+	// hasLongTimeout says that the timeouts of the Flow outlast several pauses.
+	hasLongTimeout bool
 }
 
 // HasRoom reports whether another attempt may be sent.
@@ -132,13 +138,18 @@ func (l *InFlightLimit) recordRefusal(byteCount int, advisedDelay, now time.Dura
 		l.floorBytes, l.floorEnd = l.acceptedBytes/4*3, now+reductionInterval
 	}
 	l.acceptedBytes = max(l.acceptedBytes-byteCount, l.floorBytes)
-	if byteCount >= admission.MinLargeWriteBytes && l.acceptedBytes < max(byteCount, minInFlightBytes) && now >= l.pauseEnd {
+	if l.mayPause(byteCount) && l.acceptedBytes < max(byteCount, minInFlightBytes) && now >= l.pauseEnd {
 		if l.pause = min(max(2*l.pause, advisedDelay), maxPause); l.isInDoubt {
 			l.pause = min(advisedDelay, maxPause)
 		}
 		l.pauseEnd = now + l.pause
 	}
 	l.overloadEnd = max(now, l.pauseEnd) + inFlightWindow
+}
+
+// mayPause spares the smaller writes that have a short timeout. Those would expire in a pause, and leave their shard idle.
+func (l *InFlightLimit) mayPause(byteCount int) bool {
+	return byteCount >= admission.MinLargeWriteBytes || byteCount >= MinLargeAttemptBytes && l.hasLongTimeout
 }
 
 func (l *InFlightLimit) decay(now time.Duration) {
@@ -168,6 +179,6 @@ func (s *InFlightLimits) Get(flow Flow, now time.Duration) *InFlightLimit {
 		})
 		s.keptCount = len(s.limits)
 	}
-	s.limits[flow] = &InFlightLimit{updateTime: now, isInDoubt: flow.IsInDoubt}
+	s.limits[flow] = &InFlightLimit{updateTime: now, isInDoubt: flow.IsInDoubt, hasLongTimeout: flow.TimeoutClass >= GetTimeoutClass(5*maxPause)}
 	return s.limits[flow]
 }

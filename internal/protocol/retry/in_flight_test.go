@@ -154,6 +154,19 @@ func TestOneRefusalOfALargeWritePausesOnlyForTheAdvisedDelay(t *testing.T) {
 	}
 }
 
+func TestRefusalsPauseMediumWritesOnlyWithLongTimeouts(t *testing.T) {
+	for _, write := range []struct {
+		byteCount       int
+		timeout         time.Duration
+		isPauseExpected bool
+	}{{2000, 10 * time.Second, false}, {5000, 10 * time.Second, true}, {12_000, time.Second, false}, {60_000, time.Second, true}} {
+		limit := new(InFlightLimits).Get(Flow{TimeoutClass: GetTimeoutClass(write.timeout)}, time.Hour)
+		limit.BeginAttempt(write.byteCount)
+		limit.EndAttempt(write.byteCount, &pb.Response{Failure: admission.FullFailure}, time.Hour)
+		require.Equal(t, write.isPauseExpected, !limit.HasRoom(time.Hour), "%+v", write)
+	}
+}
+
 func TestPausesOfWritesInDoubtDoNotGrow(t *testing.T) {
 	var limits InFlightLimits
 	for _, isInDoubt := range []bool{false, true} {
