@@ -140,7 +140,9 @@ func (c testCluster) loadSeats(seatCount int) []client.Record {
 		seats[index] = client.Record{Key: fmt.Sprintf("seat/e42/sec%03d#%02d", index/100, index%100), Value: make([]byte, 1024)}
 		_, _ = random.Read(seats[index].Value)
 	}
-	require.NoError(c.t, c.newClient().Load(harness.NewContext(c.t), seats))
+	kv := c.newClient()
+	defer kv.Close()
+	require.NoError(c.t, kv.Load(harness.NewContext(c.t), seats))
 	return seats
 }
 
@@ -163,6 +165,7 @@ var counterKeys = []string{"3", "cart/1", "cart/2", "k", "order/1", "order/2", "
 // counterLoad increments each of counterKeys from its own goroutine. Each
 // answer must be the previous one plus 1, so a failed, lost or repeated write fails the test.
 type counterLoad struct {
+	kv       *client.Client
 	cluster  testCluster
 	group    errgroup.Group
 	stopping atomic.Bool
@@ -170,8 +173,8 @@ type counterLoad struct {
 }
 
 func (c testCluster) startLoad() *counterLoad {
-	load := &counterLoad{cluster: c, counts: make([]atomic.Int64, len(counterKeys))}
 	kv := c.newClient()
+	load := &counterLoad{cluster: c, kv: kv, counts: make([]atomic.Int64, len(counterKeys))}
 	for index, key := range counterKeys {
 		load.group.Go(func() error {
 			for ; !load.stopping.Load(); time.Sleep(5 * time.Millisecond) {
@@ -214,13 +217,16 @@ func (l *counterLoad) stop() {
 	l.waitForProgress()
 	l.stopping.Store(true)
 	require.NoError(l.cluster.t, l.group.Wait())
+	l.kv.Close()
 	l.requireCounters()
 }
 
 func (l *counterLoad) requireCounters() {
 	t := l.cluster.t
 	t.Helper()
-	records, err := l.cluster.newClient().BatchGet(harness.NewContext(t), counterKeys...)
+	kv := l.cluster.newClient()
+	defer kv.Close()
+	records, err := kv.BatchGet(harness.NewContext(t), counterKeys...)
 	require.NoError(t, err)
 	for index, record := range records {
 		require.Equal(t, strconv.FormatInt(l.counts[index].Load(), 10), string(record.Value), "counter %q", counterKeys[index])
