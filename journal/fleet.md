@@ -44,7 +44,7 @@ At 60005df9, **the system shard's leader panicked** 0.4 s after the zone's loss.
 
 The same questions, with that panic fixed.
 
-At 85e35e92, with a round trip of 2 ms and 0.03 to 0.98 cores stolen from a node, **no request failed** through the surge, the node's loss and the zone's. [Performance](../docs/performance.md#the-fleet) has the figures. So the second run's failures did not recur, which one run cannot turn into a cause. Placement still took 186 actions.
+At 85e35e92, with a round trip of 2 ms and 0.03 to 0.98 cores stolen from a node, **no request failed** through the surge, the node's loss and the zone's. So the second run's failures did not recur, which one run cannot turn into a cause. Placement still took 186 actions.
 
 Open: TLS, throttled disks, five minutes, a power cut inside the split, three runs of one commit, and the floor on the same machines. The p99 before the surge, 100 to 950 ms in the worst driver, is untraced.
 
@@ -137,7 +137,7 @@ At 76cad195, one run of each. `cluster init` took 5.7 s, and the hosts took 0.04
 
 The question: what are the final figures, now that a machine without headroom repairs one shard at a time? Three fleets run the full five minutes side by side, and a fourth runs the on-sale of 300,000/s and the four on-sales.
 
-At 1498eb32, **all three failed requests.** [Performance](../docs/performance.md#the-fleet) has the table. No checker found a violation.
+At 1498eb32, **all three failed requests.** No checker found a violation.
 
 | | First | Second | Third |
 |---|---|---|---|
@@ -272,3 +272,9 @@ What stands in the way is the cost of a packet, about 85 µs here. A sale's 64 c
 ## The targets
 
 The question: does the newest build meet the fleet's targets, in three runs of three? Six fleets run the whole job side by side, three of them with the competing process. Machines differ more than builds, so those three then run the surge at dfe8f7e1. One of the others then runs 300,000/s.
+
+At 502bc85e, **it does not.** [Where the time goes](where-the-time-goes.md#at-502bc85e) has the runs and what stands in the way.
+
+- **Only one of the three runs with a competing process took place.** The certificate did not name the machines of the other two fleets, which was our mistake. A second attempt on them is void, because its preload ended late.
+- The surge at dfe8f7e1, on the machines of that one run, failed 614,268 of the sale's requests in the 13 drivers that have a result; two others never began. 502bc85e had failed none in its surge there. That is a weak comparison: its leader served the sale unsplit, and so died only after 62 s.
+- 300,000/s failed 1,869,644 requests, against 977,721 at 6233b488 on other machines. Half of the first moves had ended after 10 s, against 9, but the last after 24 s, against 10. Its machines' counters were lost, so one run cannot tell a regression from the hosts. Copies that end in turn are the suspect.
