@@ -18,3 +18,14 @@ In the first two pairs the host kept the cores waiting for 84 to 184 core-second
 | 30,000/s from 1,000 clients: p50, ms | 9.0, 25.5, 8.7, 6.2, 7.1: 7.1 | 29.3, 10.6, 7.6, 8.0, 6.1: 7.6 |
 
 Quiet runs of one build differ by up to a third, so this can neither show nor exclude 5%. One client with 16,000 callers is the likely loss: it is 6% slower here, and was 9% slower in nine runs for LOAD-41, whose fix bounds a flow's share of the connection.
+
+## The surge on one machine
+
+`BACKGROUND_MIB=8 DURATION=35 bench/fleet/surge.sh`, alternating, on a machine that ran nothing else. Its host became very busy, so only the first run of dfe8f7e1 and the second of 6b4d7ff9 are comparable. No run had a violation.
+
+| Build | The cores' wait for the host, s | The sale's failed or unknown | Worst second: sale; others, ms |
+|---|---|---|---|
+| dfe8f7e1 | 1; 252; 620 | 0; 248,506; 920,654 | 496; 103, then 8,061; 2,089, then 9,044; 3,441 |
+| 6b4d7ff9 | 19; 4; 1,220 | 0; 0; 801,445 | 3,195; 471, then 516; 221, then 13,697; 5,276 |
+
+So each build met the limits in one run of three, and this shows no gain.
