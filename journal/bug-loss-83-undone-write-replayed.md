@@ -6,7 +6,7 @@
 
 **Fix.** The shard stores which writes of the range were undone: those after the backup's version, or the archive's time, up to the clear. Their replays are rejected with `REASON_RESULTS_MISSING` until the key expires. Conflicts, and earlier and later writes, replay as before. It needs cluster version 4.
 
-**Limits.** With an archive, a write's time comes from its row's expiry, so the last 0.3 s before `--as-of` are rejected too. Two restores of one range within 20 minutes reject the union. A cluster that is restored from a backup of those 10 minutes has the rows but not the record, so the write replays there.
+**Limits.** With an archive, a write's time comes from its row's expiry, so the last 0.3 s before `--as-of` are rejected too. Two restores of one range within 20 minutes reject the union.
 
 ## Results that lie outside the prefixes
 
@@ -21,3 +21,22 @@ The first fix missed a transaction whose home is outside the prefixes, which nee
 A participant's versions do not say whether the backup has a transaction: one that was prepared at the capture can commit later with a lower version. The backup's time does not either, since it comes from the command's host. So the restore stores the backup's versions of the homes that its links name. Above 16 KiB of those, it keeps only the lowest, and rejects more replays. So it does for a transaction that had committed at the capture but was not released, if its version exceeds the participant's.
 
 **Tests.** `TestRetryOfWriteThatPrefixRestoreHasUndoneIsRejected`, `TestRetryOfTransactionThatForcedRestoreHasTornIsRejected` and `TestReplayIsCheckedAgainstBackupOfItsHome`.
+
+## A cluster restored from a later backup
+
+A backup of those 10 minutes had the idempotency rows but not the record, so the write replayed as applied in a restored cluster. The model that wrote the first fix had listed that, and another model reproduced and fixed it.
+
+| Option | Result |
+|---|---|
+| The backup omits or rewrites the undone results | Not built. A home does not know of the restore, and its row does not name the written keys |
+| The backup says that it lacks results | Not built. The restored cluster would reject every new idempotency key for 10 minutes, and the rows that it has would still replay |
+| A list in the manifest | Not built. Two RPCs, the progress file and the archive's bases would each need it, and a backup by the command of v0.5.0 would drop it |
+| **Each entry travels as an idempotency result with a reserved key** | Built. Every path that copies results copies it, and no format version changes |
+
+A restore records those entries in the shards of their ranges before it loads any result, so no retry is replayed in between. The results keep their versions and expiries, and the new epoch lies above them, so the same check applies. An archive takes the entries from the replayed tables. A load used to cut every expiry to one window, which moved the derived time of a range delete's remainder back by up to 10 minutes; applied results now keep up to two.
+
+A target below cluster version 4 cannot store the entries. It gets no results instead, and rejects unknown keys until they would have expired.
+
+**Cost.** A restore reads the sections that have such entries once more. **Limit.** The command of v0.5.0 loads the entries as ordinary results, and nodes of v0.5.0 that verify a piece do not report them. That release has no such check at all.
+
+**Tests.** `TestRestoredClusterRejectsRetryOfWriteThatPrefixRestoreHadUndone` uses real processes: a backup, a per-shard backup of its copy, and an archive, each into other shards. `TestBackupCarriesUndoneWritesAmongOrderedResults` and `TestClusterThatCannotRecordUndoneWritesReplaysNoResultOfBackup` cover the rest.

@@ -14,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/backup"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -282,4 +283,80 @@ func TestWatchListsNoHalfRestoredPrefix(t *testing.T) {
 	require.Never(t, func() bool { return len(listed) > 0 }, time.Second, 10*time.Millisecond)
 	require.NoError(t, replaceSeats(t, store, directory, true))
 	require.Equal(t, []string{"seat/a", "seat/b"}, <-listed)
+}
+
+// The copies have other shards than their source, which divide the restored prefix.
+func TestRestoredClusterRejectsRetryOfWriteThatPrefixRestoreHadUndone(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, "p")
+	store, archive := connect(t, cluster.Endpoints()...), filepath.Join(t.TempDir(), "archive")
+	harness.RunOn(t, cluster, "archive", "start", archive).RequireSuccess(t)
+	write := func(store *client.Client, writtenKeys ...string) error {
+		var operations []client.Op
+		for _, key := range writtenKeys {
+			operations = append(operations, client.OpPut(key, []byte("held"), client.IfAbsent()))
+		}
+		_, err := store.Txn(t.Context(), operations, client.WithIdempotencyKey("cart"))
+		return err
+	}
+	kept, undone := [][]string{{"seat/kept"}, {"table/1"}, {"seat/later"}}, [][]string{{"seat/a"}, {"seat/z"}, {"order/torn", "seat/torn"}}
+	require.NoError(t, write(store, kept[0]...))
+	directory := createBackup(t, cluster)
+	for _, writtenKeys := range append(undone, kept[1]) {
+		require.NoError(t, write(store, writtenKeys...))
+	}
+	harness.RunOn(t, cluster, "restore", directory, "--replace", "--prefix", "seat/", "--force").RequireSuccess(t)
+	require.NoError(t, write(store, kept[2]...))
+	asOf := time.Now().Add(time.Second).Format(time.RFC3339Nano)
+
+	restoreCopy := func(source ...string) *localcluster.Cluster {
+		target := startCluster(t, 1, "seat/b", "seat/x")
+		harness.RunOn(t, target, append([]string{"restore"}, source...)...).RequireSuccess(t)
+		restored := connect(t, target.Endpoints()...)
+		for _, writtenKeys := range undone {
+			requireResultsMissing(t, write(restored, writtenKeys...))
+		}
+		for _, writtenKeys := range kept {
+			require.NoError(t, write(restored, writtenKeys...), source)
+		}
+		require.Equal(t, []string{"order/torn", "seat/kept", "seat/later", "table/1"}, listKeys(t, restored))
+		for range 2 {
+			require.NoError(t, write(restored, "seat/new"))
+		}
+		require.NoError(t, restored.Delete(t.Context(), "seat/new"))
+		return target
+	}
+	restoreCopy(createBackup(t, restoreCopy(createBackup(t, cluster)), "--per-shard"))
+	require.Eventually(t, func() bool {
+		return harness.Run(t, "restore", "--verify-only", archive, "--as-of", asOf).ExitCode == 0
+	}, time.Minute, 100*time.Millisecond)
+	restoreCopy(archive, "--as-of", asOf)
+}
+
+// earlierVersionStore rejects the steps that need cluster version 4.
+type earlierVersionStore struct{ *client.Client }
+
+func (s earlierVersionStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	if request.RestoreStep.GetAction() >= pb.RestoreStep_ACTION_RECORD_REPLACEMENT {
+		done(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: client.ReasonInvalid}})
+		return
+	}
+	s.Client.Submit(request, timeout, done)
+}
+
+func TestClusterThatCannotRecordUndoneWritesReplaysNoResultOfBackup(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 1)
+	store, directory := connect(t, source.Endpoints()...), createBackup(t, source)
+	hold := func(store *client.Client) error {
+		_, err := store.Put(t.Context(), "seat/1", []byte("held"), client.IfAbsent(), client.WithIdempotencyKey("cart"))
+		return err
+	}
+	require.NoError(t, hold(store))
+	require.NoError(t, replaceSeats(t, store, directory, false))
+	verified, err := backup.Verify(t.Context(), createBackup(t, source), new(backup.Progress))
+	require.NoError(t, err)
+	restored := connect(t, startCluster(t, 1).Endpoints()...)
+	require.NoError(t, verified.Restore(t.Context(), earlierVersionStore{restored}, new(backup.Progress)))
+	requireResultsMissing(t, hold(restored))
 }

@@ -526,6 +526,8 @@ const (
 	RestoreStep_ACTION_UNGUARD RestoreStep_Action = 10
 	// From a node, before it replays an idempotency key's result. It is rejected if a restore may have undone replayed_write in the range.
 	RestoreStep_ACTION_CHECK_REPLAY RestoreStep_Action = 11
+	// For a restore into an empty cluster: records the writes that a replacement had undone in the cluster of the backup.
+	RestoreStep_ACTION_RECORD_UNDONE_WRITES RestoreStep_Action = 12
 )
 
 // Enum value maps for RestoreStep_Action.
@@ -543,20 +545,22 @@ var (
 		9:  "ACTION_GUARD",
 		10: "ACTION_UNGUARD",
 		11: "ACTION_CHECK_REPLAY",
+		12: "ACTION_RECORD_UNDONE_WRITES",
 	}
 	RestoreStep_Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED":        0,
-		"ACTION_READ":               1,
-		"ACTION_TAKE_OVER":          2,
-		"ACTION_FENCE":              3,
-		"ACTION_CLEAR":              4,
-		"ACTION_LOAD":               5,
-		"ACTION_RELEASE":            6,
-		"ACTION_MARK_LOADED":        7,
-		"ACTION_RECORD_REPLACEMENT": 8,
-		"ACTION_GUARD":              9,
-		"ACTION_UNGUARD":            10,
-		"ACTION_CHECK_REPLAY":       11,
+		"ACTION_UNSPECIFIED":          0,
+		"ACTION_READ":                 1,
+		"ACTION_TAKE_OVER":            2,
+		"ACTION_FENCE":                3,
+		"ACTION_CLEAR":                4,
+		"ACTION_LOAD":                 5,
+		"ACTION_RELEASE":              6,
+		"ACTION_MARK_LOADED":          7,
+		"ACTION_RECORD_REPLACEMENT":   8,
+		"ACTION_GUARD":                9,
+		"ACTION_UNGUARD":              10,
+		"ACTION_CHECK_REPLAY":         11,
+		"ACTION_RECORD_UNDONE_WRITES": 12,
 	}
 )
 
@@ -3192,15 +3196,18 @@ type RestoreStep struct {
 	WriteId *WriteID  `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// Only with ACTION_RECORD_REPLACEMENT: ascending, disjoint ranges that cover all those of the restore.
 	ReplacedRanges []*TxnLink `protobuf:"bytes,280,rep,name=replaced_ranges,json=replacedRanges,proto3" json:"replaced_ranges,omitempty"`
-	// Only with ACTION_RECORD_REPLACEMENT: the backup has every write of the range up to this time, and every one up to this version.
+	// Only with the two actions that record: the backup has every write of the range up to this time, and every one up to this version.
 	SourceTimeMicros int64  `protobuf:"varint,281,opt,name=source_time_micros,json=sourceTimeMicros,proto3" json:"source_time_micros,omitempty"`
 	SourceVersion    uint64 `protobuf:"varint,282,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
-	// Only with ACTION_RECORD_REPLACEMENT: ranges with homes of transactions that the restore may tear. The backup has their commits up to each version.
+	// Likewise: ranges with homes of transactions that the restore may tear. The backup has their commits up to each version.
 	HomeVersions []*TxnLink `protobuf:"bytes,350,rep,name=home_versions,json=homeVersions,proto3" json:"home_versions,omitempty"`
 	// Only with ACTION_CHECK_REPLAY.
 	ReplayedWrite *ReplayedWrite `protobuf:"bytes,351,opt,name=replayed_write,json=replayedWrite,proto3" json:"replayed_write,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only with ACTION_RECORD_UNDONE_WRITES: their highest version, and when their idempotency results have expired.
+	LastUndoneVersion  uint64 `protobuf:"varint,352,opt,name=last_undone_version,json=lastUndoneVersion,proto3" json:"last_undone_version,omitempty"`
+	UndoneExpiryMicros int64  `protobuf:"varint,353,opt,name=undone_expiry_micros,json=undoneExpiryMicros,proto3" json:"undone_expiry_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreStep) Reset() {
@@ -3294,6 +3301,20 @@ func (x *RestoreStep) GetReplayedWrite() *ReplayedWrite {
 		return x.ReplayedWrite
 	}
 	return nil
+}
+
+func (x *RestoreStep) GetLastUndoneVersion() uint64 {
+	if x != nil {
+		return x.LastUndoneVersion
+	}
+	return 0
+}
+
+func (x *RestoreStep) GetUndoneExpiryMicros() int64 {
+	if x != nil {
+		return x.UndoneExpiryMicros
+	}
+	return 0
 }
 
 // ReplayedWrite describes the first, applied write with an idempotency key.
@@ -5011,7 +5032,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xf0\x05\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xf5\x06\n" +
 	"\vRestoreStep\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.splitkv.v1.RestoreStep.ActionR\x06action\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x18.splitkv.v1.RestoreFenceR\x05fence\x12,\n" +
@@ -5021,7 +5042,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x12source_time_micros\x18\x99\x02 \x01(\x03R\x10sourceTimeMicros\x12&\n" +
 	"\x0esource_version\x18\x9a\x02 \x01(\x04R\rsourceVersion\x129\n" +
 	"\rhome_versions\x18\xde\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\fhomeVersions\x12A\n" +
-	"\x0ereplayed_write\x18\xdf\x02 \x01(\v2\x19.splitkv.v1.ReplayedWriteR\rreplayedWrite\"\x86\x02\n" +
+	"\x0ereplayed_write\x18\xdf\x02 \x01(\v2\x19.splitkv.v1.ReplayedWriteR\rreplayedWrite\x12/\n" +
+	"\x13last_undone_version\x18\xe0\x02 \x01(\x04R\x11lastUndoneVersion\x121\n" +
+	"\x14undone_expiry_micros\x18\xe1\x02 \x01(\x03R\x12undoneExpiryMicros\"\xa7\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_READ\x10\x01\x12\x14\n" +
@@ -5035,7 +5058,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\fACTION_GUARD\x10\t\x12\x12\n" +
 	"\x0eACTION_UNGUARD\x10\n" +
 	"\x12\x17\n" +
-	"\x13ACTION_CHECK_REPLAY\x10\v\"i\n" +
+	"\x13ACTION_CHECK_REPLAY\x10\v\x12\x1f\n" +
+	"\x1bACTION_RECORD_UNDONE_WRITES\x10\f\"i\n" +
 	"\rReplayedWrite\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\fR\x04home\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +

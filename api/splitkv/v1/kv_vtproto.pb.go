@@ -1003,6 +1003,8 @@ func (m *RestoreStep) CloneVT() *RestoreStep {
 	r.SourceTimeMicros = m.SourceTimeMicros
 	r.SourceVersion = m.SourceVersion
 	r.ReplayedWrite = m.ReplayedWrite.CloneVT()
+	r.LastUndoneVersion = m.LastUndoneVersion
+	r.UndoneExpiryMicros = m.UndoneExpiryMicros
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -2756,6 +2758,12 @@ func (this *RestoreStep) EqualVT(that *RestoreStep) bool {
 		}
 	}
 	if !this.ReplayedWrite.EqualVT(that.ReplayedWrite) {
+		return false
+	}
+	if this.LastUndoneVersion != that.LastUndoneVersion {
+		return false
+	}
+	if this.UndoneExpiryMicros != that.UndoneExpiryMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5819,6 +5827,20 @@ func (m *RestoreStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoneExpiryMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoneExpiryMicros))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LastUndoneVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUndoneVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ReplayedWrite != nil {
 		size, err := m.ReplayedWrite.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8268,6 +8290,12 @@ func (m *RestoreStep) SizeVT() (n int) {
 	if m.ReplayedWrite != nil {
 		l = m.ReplayedWrite.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastUndoneVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastUndoneVersion))
+	}
+	if m.UndoneExpiryMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoneExpiryMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15171,6 +15199,44 @@ func (m *RestoreStep) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 352:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUndoneVersion", wireType)
+			}
+			m.LastUndoneVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUndoneVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 353:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneExpiryMicros", wireType)
+			}
+			m.UndoneExpiryMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndoneExpiryMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24948,6 +25014,44 @@ func (m *RestoreStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 352:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUndoneVersion", wireType)
+			}
+			m.LastUndoneVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUndoneVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 353:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneExpiryMicros", wireType)
+			}
+			m.UndoneExpiryMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndoneExpiryMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

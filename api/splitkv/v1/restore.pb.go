@@ -95,8 +95,10 @@ type PieceSection struct {
 	HasIdempotencyResults bool                   `protobuf:"varint,5,opt,name=has_idempotency_results,json=hasIdempotencyResults,proto3" json:"has_idempotency_results,omitempty"`
 	// The CRC-32C of each block.
 	BlockChecksums []uint32 `protobuf:"fixed32,6,rep,packed,name=block_checksums,json=blockChecksums,proto3" json:"block_checksums,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Some of the idempotency results describe writes that a restore of a prefix had undone.
+	HasUndoneWrites bool `protobuf:"varint,7,opt,name=has_undone_writes,json=hasUndoneWrites,proto3" json:"has_undone_writes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PieceSection) Reset() {
@@ -169,6 +171,13 @@ func (x *PieceSection) GetBlockChecksums() []uint32 {
 		return x.BlockChecksums
 	}
 	return nil
+}
+
+func (x *PieceSection) GetHasUndoneWrites() bool {
+	if x != nil {
+		return x.HasUndoneWrites
+	}
+	return false
 }
 
 type VerifyPieceRequest struct {
@@ -376,7 +385,7 @@ const file_api_splitkv_v1_restore_proto_rawDesc = "" +
 	"\vPieceSource\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12%\n" +
 	"\x0emanifest_entry\x18\x02 \x01(\fR\rmanifestEntry\x12#\n" +
-	"\rprefix_digest\x18\x03 \x01(\fR\fprefixDigest\"\xe6\x01\n" +
+	"\rprefix_digest\x18\x03 \x01(\fR\fprefixDigest\"\x92\x02\n" +
 	"\fPieceSection\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
@@ -384,7 +393,8 @@ const file_api_splitkv_v1_restore_proto_rawDesc = "" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\x126\n" +
 	"\x17has_idempotency_results\x18\x05 \x01(\bR\x15hasIdempotencyResults\x12'\n" +
-	"\x0fblock_checksums\x18\x06 \x03(\aR\x0eblockChecksums\"j\n" +
+	"\x0fblock_checksums\x18\x06 \x03(\aR\x0eblockChecksums\x12*\n" +
+	"\x11has_undone_writes\x18\a \x01(\bR\x0fhasUndoneWrites\"j\n" +
 	"\x12VerifyPieceRequest\x12/\n" +
 	"\x06source\x18\x01 \x01(\v2\x17.splitkv.v1.PieceSourceR\x06source\x12#\n" +
 	"\rsection_bytes\x18\x02 \x01(\x04R\fsectionBytes\"I\n" +

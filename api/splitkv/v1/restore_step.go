@@ -62,7 +62,7 @@ func (s *RestoreStep) summarizeWork() WorkSummary {
 func (s *RestoreStep) validate() error {
 	fenced := s.Fence.Range()
 	switch {
-	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_CHECK_REPLAY:
+	case s.Action < RestoreStep_ACTION_READ || s.Action > RestoreStep_ACTION_RECORD_UNDONE_WRITES:
 		return fmt.Errorf("restore step has unknown action %v", s.Action)
 	case s.Fence.GetRunId() == 0 || s.Fence.IsCleared || s.Fence.IsLoaded ||
 		len(s.Fence.Source) > maxRestoreSourceBytes || !utf8.ValidString(s.Fence.Source):
@@ -77,8 +77,12 @@ func (s *RestoreStep) validate() error {
 }
 
 func (s *RestoreStep) validateReplacement() error {
-	if s.Action != RestoreStep_ACTION_RECORD_REPLACEMENT && (len(s.ReplacedRanges)+len(s.HomeVersions) > 0 || s.SourceTimeMicros != 0 || s.SourceVersion != 0) {
+	recordsUndone, hasSource := s.Action == RestoreStep_ACTION_RECORD_UNDONE_WRITES, len(s.HomeVersions) > 0 || s.SourceTimeMicros != 0 || s.SourceVersion != 0
+	if s.Action != RestoreStep_ACTION_RECORD_REPLACEMENT && (len(s.ReplacedRanges) > 0 || hasSource && !recordsUndone) {
 		return fmt.Errorf("restore step has replaced_ranges, home_versions, source_time_micros or source_version for %v", s.Action)
+	}
+	if recordsUndone != (s.LastUndoneVersion != 0) || recordsUndone != (s.UndoneExpiryMicros != 0) {
+		return fmt.Errorf("restore step for %v must have last_undone_version and undone_expiry_micros only with %v", s.Action, RestoreStep_ACTION_RECORD_UNDONE_WRITES)
 	}
 	if (s.Action == RestoreStep_ACTION_CHECK_REPLAY) != (s.ReplayedWrite != nil) {
 		return fmt.Errorf("restore step for %v must have replayed_write only with %v", s.Action, RestoreStep_ACTION_CHECK_REPLAY)

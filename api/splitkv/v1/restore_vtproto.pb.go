@@ -57,6 +57,7 @@ func (m *PieceSection) CloneVT() *PieceSection {
 	r.ByteCount = m.ByteCount
 	r.RecordCount = m.RecordCount
 	r.HasIdempotencyResults = m.HasIdempotencyResults
+	r.HasUndoneWrites = m.HasUndoneWrites
 	if rhs := m.FirstKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -202,6 +203,9 @@ func (this *PieceSection) EqualVT(that *PieceSection) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasUndoneWrites != that.HasUndoneWrites {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -378,6 +382,16 @@ func (m *PieceSection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUndoneWrites {
+		i--
+		if m.HasUndoneWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.BlockChecksums) > 0 {
 		for iNdEx := len(m.BlockChecksums) - 1; iNdEx >= 0; iNdEx-- {
@@ -656,6 +670,9 @@ func (m *PieceSection) SizeVT() (n int) {
 	}
 	if len(m.BlockChecksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.BlockChecksums)*4)) + len(m.BlockChecksums)*4
+	}
+	if m.HasUndoneWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1067,6 +1084,26 @@ func (m *PieceSection) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockChecksums", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUndoneWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUndoneWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1830,6 +1867,26 @@ func (m *PieceSection) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockChecksums", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUndoneWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUndoneWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

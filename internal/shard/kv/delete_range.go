@@ -100,10 +100,13 @@ func (e *Evaluator) deleteRange(write *Write, part keys.Range) *pb.Failure {
 	return nil
 }
 
+// maxIdempotencyWindow is that of a range delete's remainder.
+const maxIdempotencyWindow = 2 * pb.IdempotencyWindow
+
 // getIdempotencyWindow lets the rows of remainders outlast each retry that has found the first row of their chain.
 func (w *Write) getIdempotencyWindow() time.Duration {
 	if w.request.DeleteRange.GetIsRemainder() {
-		return 2 * pb.IdempotencyWindow
+		return maxIdempotencyWindow
 	}
 	return pb.IdempotencyWindow
 }

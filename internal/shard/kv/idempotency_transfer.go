@@ -18,11 +18,26 @@ const fingerprintBytes = pb.FingerprintBytes
 const maxIdempotencyRowBytes = pb.MaxTxnReadBytes + 8<<10
 
 // ScanIdempotencyResults visits, in order, the unexpired results of the
-// partitions from start, a partition boundary, to the end of the shard.
+// partitions from start, a partition boundary, to the end of the shard. Among them are those of encodeUndoneWrites.
 func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.IdempotencyResult) (more bool)) error {
+	scanned, more := s.Shard.Range().Intersect(keys.Range{Start: start}), true
+	undone := s.listUndoneResults(scanned)
+	err := s.scanStoredResults(scanned, func(stored *pb.IdempotencyResult) bool {
+		for ; more && len(undone) > 0 && pb.CompareIdempotencyResults(undone[0], stored) <= 0; undone = undone[1:] {
+			more = pb.CompareIdempotencyResults(undone[0], stored) == 0 || visit(undone[0])
+		}
+		more = more && visit(stored)
+		return more
+	})
+	for ; more && err == nil && len(undone) > 0; undone = undone[1:] {
+		more = visit(undone[0])
+	}
+	return err
+}
+
+func (s *ShardReader) scanStoredResults(scanned keys.Range, visit func(*pb.IdempotencyResult) (more bool)) error {
 	var decodeErr error
-	span := s.Shard.Range().Intersect(keys.Range{Start: start}).IdempotencySpan()
-	err := s.Reader.Source.Scan(span, func(storeKey, row []byte) bool {
+	err := s.Reader.Source.Scan(scanned.IdempotencySpan(), func(storeKey, row []byte) bool {
 		var stored record
 		if stored, decodeErr = decodeRecord(row); decodeErr != nil || stored.isExpired(s.Reader.LogTime) {
 			return decodeErr == nil
@@ -63,7 +78,12 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 	version := e.assignVersion()
 	for _, loaded := range results {
 		storeKey := keys.AppendIdempotencyKey(nil, loaded.Partition, loaded.IdempotencyKey)
-		expiry := min(ids.Timestamp(loaded.ExpiresAtMicros), e.ttlBase.Add(pb.IdempotencyWindow))
+		window := pb.IdempotencyWindow
+		// checkUndoneResult derives the time of an applied write from its expiry, so that must not move back.
+		if first, _ := decodeIdempotencyRow(loaded.Result); first.Outcome == pb.Outcome_OUTCOME_APPLIED {
+			window = maxIdempotencyWindow
+		}
+		expiry := min(ids.Timestamp(loaded.ExpiresAtMicros), e.ttlBase.Add(window))
 		e.putIdempotencyRow(hashKey(storeKey), record{version: version, expiry: expiry, value: loaded.Result})
 	}
 	response.Outcome, response.Version, response.LoadedCount = pb.Outcome_OUTCOME_APPLIED, uint64(version), uint32(len(results))

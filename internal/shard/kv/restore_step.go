@@ -68,6 +68,8 @@ func (e *Evaluator) evaluateRestoreStep(write *Write, response *pb.Response) {
 		return
 	case step.Action == pb.RestoreStep_ACTION_RECORD_REPLACEMENT:
 		e.recordReplacement(step, part)
+	case step.Action == pb.RestoreStep_ACTION_RECORD_UNDONE_WRITES:
+		e.recordRestoredUndoneWrites(step, part)
 	case step.Action == pb.RestoreStep_ACTION_CHECK_REPLAY:
 		failure = e.checkReplayedWrite(step.ReplayedWrite, part)
 	case step.Action == pb.RestoreStep_ACTION_GUARD || step.Action == pb.RestoreStep_ACTION_UNGUARD:

@@ -14,6 +14,9 @@ import (
 // A restore of a prefix keeps the idempotency rows, because a repeated transaction would apply
 // twice outside the prefix. But the retry of a write that it has undone must not report success.
 
+// maxUndoneRangeCount bounds what each flush stores. Beyond it, a backup's entries are joined into one for the whole shard.
+const maxUndoneRangeCount = 4 * maxFenceCount
+
 // recordReplacement requires that part is fenced, so that it has had its last write.
 func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
 	version := uint64(e.assignVersion())
@@ -21,9 +24,23 @@ func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
 		renewal := &pb.TxnLink{Start: part.Start, End: part.End, Version: version, Others: step.ReplacedRanges}
 		e.logTxnChange(&statepb.TxnChange{RenewedLinks: renewal.CloneVT()})
 	}
-	// The row of a range delete's remainder lasts for two windows.
+	e.addUndoneWrites(step, part, version, e.ttlBase.Add(maxIdempotencyWindow))
+}
+
+// recordRestoredUndoneWrites requires that the shard's versions have passed those of the backup. It covers no later write.
+func (e *Evaluator) recordRestoredUndoneWrites(step *pb.RestoreStep, part keys.Range) {
+	if len(e.txns.ListUndoneWrites(keys.Range{})) >= maxUndoneRangeCount {
+		part = e.keyRange
+	}
+	if expiry := min(ids.Timestamp(step.UndoneExpiryMicros), e.ttlBase.Add(maxIdempotencyWindow)); expiry > e.entry.LogTime {
+		e.addUndoneWrites(step, part, min(step.LastUndoneVersion, uint64(e.assignVersion())), expiry)
+	}
+}
+
+// addUndoneWrites joins the writes after step's source, through lastVersion, with the unexpired entries that overlap part.
+func (e *Evaluator) addUndoneWrites(step *pb.RestoreStep, part keys.Range, lastVersion uint64, expiry ids.Timestamp) {
 	next := &statepb.UndoneWrites{
-		AfterMicros: step.SourceTimeMicros, AfterVersion: step.SourceVersion, LastVersion: version, ExpiryMicros: int64(e.ttlBase.Add(2 * pb.IdempotencyWindow)),
+		AfterMicros: step.SourceTimeMicros, AfterVersion: step.SourceVersion, LastVersion: lastVersion, ExpiryMicros: int64(expiry),
 		HomeVersions: slices.Clone(step.HomeVersions),
 	}
 	for _, earlier := range e.txns.ListUndoneWrites(keys.Range{}) {
@@ -31,6 +48,7 @@ func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
 			e.logTxnChange(&statepb.TxnChange{UndoneWrites: &statepb.UndoneWrites{Start: earlier.Start, End: earlier.End}})
 		} else if earlier.Range().Overlaps(part) {
 			next.AfterMicros, next.AfterVersion = min(next.AfterMicros, earlier.AfterMicros), min(next.AfterVersion, earlier.AfterVersion)
+			next.LastVersion, next.ExpiryMicros = max(next.LastVersion, earlier.LastVersion), max(next.ExpiryMicros, earlier.ExpiryMicros)
 			for _, homes := range earlier.HomeVersions {
 				if !slices.ContainsFunc(next.HomeVersions, homes.EqualVT) {
 					next.HomeVersions = pb.LimitHomeVersions(append(next.HomeVersions, homes))

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/platform/objectstore"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 const prefixDigestBytes = 64 << 10
@@ -48,7 +50,7 @@ func Verify(ctx context.Context, store objectstore.Store, piece *Descriptor, sec
 		}
 		section.ByteCount += uint64(len(block))
 		section.RecordCount += uint64(len(content.Records))
-		section.HasIdempotencyResults = section.HasIdempotencyResults || len(content.IdempotencyResults) > 0
+		DescribeResults(section, content.IdempotencyResults)
 		section.BlockChecksums = append(section.BlockChecksums, crc32.Checksum(block, castagnoliTable))
 		return ctx.Err()
 	})
@@ -56,6 +58,12 @@ func Verify(ctx context.Context, store objectstore.Store, piece *Descriptor, sec
 		return err
 	}
 	return visit(section)
+}
+
+// DescribeResults notes in section that one of its blocks has results.
+func DescribeResults(section *pb.PieceSection, results []*pb.IdempotencyResult) {
+	section.HasIdempotencyResults = section.HasIdempotencyResults || len(results) > 0
+	section.HasUndoneWrites = section.HasUndoneWrites || slices.ContainsFunc(results, kv.IsUndoneWrites)
 }
 
 // ReadSection passes visit only blocks that are unchanged since Verify has described section.

@@ -146,9 +146,9 @@ func (b *Verified) VerifyPieces(ctx context.Context, progress *Progress) error {
 		progress.TotalBytes.Add(int64(next.ByteCount))
 	}
 	return visitSections(ctx, b.sections, getCommandReaderCount(), func(ctx context.Context, next *section) error {
-		next.HasIdempotencyResults = false
+		next.HasIdempotencyResults, next.HasUndoneWrites = false, false
 		return next.readBlocks(ctx, func(content *pb.LoadRequest, byteCount int) error {
-			next.HasIdempotencyResults = next.HasIdempotencyResults || len(content.IdempotencyResults) > 0
+			piece.DescribeResults(next.PieceSection, content.IdempotencyResults)
 			progress.add(len(content.Records), byteCount)
 			return ctx.Err()
 		})

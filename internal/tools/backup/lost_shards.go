@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/piece"
 )
 
@@ -163,6 +164,16 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 	}
 	for _, descriptor := range pieces {
 		if err := piece.Read(ctx, s.earlier.store, &descriptor, func(next *pb.LoadRequest, _ int) error {
+			for _, result := range next.IdempotencyResults {
+				// Undone writes that begin before span can extend into it.
+				if step := kv.DecodeUndoneWrites(result); step != nil && !span.Contains(result.Partition) && step.Fence.Range().Overlaps(span) {
+					moved := result.CloneVT()
+					moved.Partition = span.Start
+					if err := visit(&pb.ReadShardResponse{IdempotencyResults: []*pb.IdempotencyResult{moved}}); err != nil {
+						return err
+					}
+				}
+			}
 			return visit(&pb.ReadShardResponse{
 				Records: slices.DeleteFunc(next.Records, func(record *pb.Record) bool { return !span.Contains(record.Key) }),
 				IdempotencyResults: slices.DeleteFunc(next.IdempotencyResults, func(result *pb.IdempotencyResult) bool {

@@ -15,6 +15,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 const (
@@ -162,16 +163,17 @@ func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	if err := raiseVersions(ctx, r.store, epochStart); err != nil {
 		return err
 	}
-	missingDuration := r.backup.getMissingResultsDuration()
+	missingDuration, withResults := r.backup.getMissingResultsDuration(), r.backup.selectSections((*section).GetHasIdempotencyResults)
+	if err := visitResults(ctx, r.backup.selectSections((*section).GetHasUndoneWrites), r.recordUndoneWrites); isRejected(err, client.ReasonInvalid) {
+		// Before cluster version 4, only a result that is missing cannot be replayed.
+		missingDuration, withResults = r.backup.getResultsDuration(), nil
+	} else if err != nil {
+		return err
+	}
 	if err := r.markResultsMissing(ctx, missingDuration); err != nil {
 		return err
 	}
-	withResults := slices.DeleteFunc(slices.Clone(r.backup.sections), func(next *section) bool { return !next.HasIdempotencyResults })
-	if err := visitSections(ctx, withResults, requestsPerLeader, func(ctx context.Context, next *section) error {
-		return next.readBlocks(ctx, func(content *pb.LoadRequest, _ int) error {
-			return r.loadIdempotencyResults(ctx, content.IdempotencyResults)
-		})
-	}); err != nil {
+	if err := visitResults(ctx, withResults, r.loadIdempotencyResults); err != nil {
 		return err
 	}
 	if len(withResults) > 0 || missingDuration > 0 {
@@ -182,12 +184,39 @@ func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	return r.marker.updateValue(ctx, time.Time{}, func(value *markerValue) { value.LoadID = rand.Text() })
 }
 
+func (b *Verified) selectSections(isSelected func(*section) bool) []*section {
+	return slices.DeleteFunc(slices.Clone(b.sections), func(next *section) bool { return !isSelected(next) })
+}
+
+func visitResults(ctx context.Context, sections []*section, visit func(context.Context, []*pb.IdempotencyResult) error) error {
+	return visitSections(ctx, sections, requestsPerLeader, func(ctx context.Context, next *section) error {
+		return next.readBlocks(ctx, func(content *pb.LoadRequest, _ int) error { return visit(ctx, content.IdempotencyResults) })
+	})
+}
+
+// recordUndoneWrites must precede the load of any result, in any shard. A repeat is harmless.
+func (r *restoreRun) recordUndoneWrites(ctx context.Context, results []*pb.IdempotencyResult) error {
+	for _, result := range results {
+		if step := kv.DecodeUndoneWrites(result); step != nil {
+			if _, err := runRestoreStep(ctx, r.store, step, keys.RangeSet{step.Fence.Range()}); err != nil {
+				return fmt.Errorf("restore the undone writes of %v: %w", step.Fence.Range(), err)
+			}
+		}
+	}
+	return nil
+}
+
 // getMissingResultsDuration returns the time until the idempotency results that the backup lacks would have expired, or zero.
 func (b *Verified) getMissingResultsDuration() time.Duration {
-	switch {
-	case b.Manifest.HasAllIdempotencyResults():
+	if b.Manifest.HasAllIdempotencyResults() {
 		return 0
-	case b.finishedAt.Before(b.Manifest.StartedAt): // A copy has lost the time.
+	}
+	return b.getResultsDuration()
+}
+
+// getResultsDuration returns the time until the idempotency results of the backup's cluster have expired, or zero.
+func (b *Verified) getResultsDuration() time.Duration {
+	if b.finishedAt.Before(b.Manifest.StartedAt) { // A copy has lost the time.
 		return pb.IdempotencyWindow
 	}
 	return min(max(pb.IdempotencyWindow-time.Since(b.finishedAt), 0), pb.IdempotencyWindow)
@@ -228,6 +257,7 @@ func convertRecords(records []*pb.Record) []client.Record {
 
 // loadIdempotencyResults may write a result twice, which is harmless: no client can change or delete one.
 func (r *restoreRun) loadIdempotencyResults(ctx context.Context, results []*pb.IdempotencyResult) error {
+	results = slices.DeleteFunc(results, kv.IsUndoneWrites)
 	loadPrefix := func(ctx context.Context) error {
 		response, err := submitRequest(ctx, r.store, &pb.Request{Load: &pb.LoadRequest{IdempotencyResults: results}})
 		if err == nil && response.LoadedCount == 0 {

@@ -31,6 +31,7 @@ func sendRestoreStep(ctx context.Context, store Store, step *pb.RestoreStep, spa
 			response, err = submitRequest(ctx, store, &pb.Request{RestoreStep: &pb.RestoreStep{
 				Action: step.Action, Fence: step.Fence.WithRange(span), Records: step.Records,
 				ReplacedRanges: step.ReplacedRanges, SourceTimeMicros: step.SourceTimeMicros, SourceVersion: step.SourceVersion, HomeVersions: step.HomeVersions,
+				LastUndoneVersion: step.LastUndoneVersion, UndoneExpiryMicros: step.UndoneExpiryMicros,
 			}})
 		}
 		return err

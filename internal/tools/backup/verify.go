@@ -156,7 +156,8 @@ func newMergedBackup(manifest *Manifest, hasResults bool, readPiece func(context
 	b := &Verified{Manifest: manifest, readers: &NodeReaders{}}
 	for _, descriptor := range manifest.Pieces {
 		described := &pb.PieceSection{
-			ByteCount: uint64(descriptor.ByteCount), FirstKey: []byte(max(string(descriptor.Start), lowestKey)), HasIdempotencyResults: hasResults,
+			ByteCount: uint64(descriptor.ByteCount), FirstKey: []byte(max(string(descriptor.Start), lowestKey)),
+			HasIdempotencyResults: hasResults, HasUndoneWrites: hasResults,
 		}
 		b.sections = append(b.sections, &section{
 			PieceSection: described, span: new(descriptor.GetRange()),

@@ -65,7 +65,7 @@ func (m *merger) mergePiece(ctx context.Context) error {
 		return err
 	}
 	if m.finishRecords(); hasResults {
-		changed := &kv.ShardReader{Shard: &pb.Shard{End: m.part.End}, Reader: kv.Reader{Source: m.state.changes, LogTime: m.state.Time}}
+		changed := &kv.ShardReader{Shard: &pb.Shard{End: m.part.End}, Reader: kv.Reader{Source: m.state.changes, LogTime: m.state.Time, Locks: &m.state.undone}}
 		m.recordError(changed.ScanIdempotencyResults(m.part.Start, m.addResult))
 	}
 	m.visitBlock()
@@ -138,7 +138,7 @@ func (m *merger) addBaseResult(result *pb.IdempotencyResult) {
 
 func (m *merger) addResult(result *pb.IdempotencyResult) (more bool) {
 	// The base's results and the later ones each ascend, as those of a block must.
-	if results := m.block.IdempotencyResults; len(results) > 0 && pb.CompareIdempotencyResults(results[len(results)-1], result) > 0 {
+	if results := m.block.IdempotencyResults; len(results) > 0 && pb.CompareIdempotencyResults(results[len(results)-1], result) >= 0 {
 		m.visitBlock()
 	}
 	m.block.IdempotencyResults = append(m.block.IdempotencyResults, result)

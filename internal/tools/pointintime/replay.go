@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/archive"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/shard/txntable"
@@ -131,6 +132,11 @@ func (r *logReplay) leaveShard(last position, hasChildren bool) error {
 	if shard.clearTime != 0 && (r.halfRestored == nil || shard.clearTime < r.halfRestored.limit) {
 		r.halfRestored = &unreachedError{fmt.Sprintf("keys of %v were half restored at %s, by a prefix restore that had cleared them by %s",
 			last.shard.Range(), FormatTime(r.Time), FormatTime(shard.clearTime)), shard.clearTime}
+	}
+	for _, span := range last.ranges {
+		for _, undone := range shard.txns.applied.GetTable().ListUndoneWrites(span) {
+			r.undone.ApplyChange(&statepb.TxnChange{UndoneWrites: undone})
+		}
 	}
 	r.intents.addIntents(shard.txns, last.ranges, r.Time)
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/archive"
 	"github.com/finchline/splitkv/internal/shard/piece"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // Options configures Replay.
@@ -44,6 +45,8 @@ type State struct {
 	reader  *reader
 	changes *changeStore
 	intents pendingIntents
+	// undone has only the writes that restores of prefixes had undone by Time.
+	undone txntable.Table
 	// loggedVersion is LastVersion without the versions that releases of intents assign.
 	loggedVersion ids.Version
 }
