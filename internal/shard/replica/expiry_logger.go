@@ -47,6 +47,8 @@ type expiryLogger struct {
 	fetchedKeys [][]byte
 	// None of fetchedKeys expires before minFetchedExpiry, and none that scans will add before minScannedExpiry.
 	minFetchedExpiry, minScannedExpiry ids.Timestamp
+	// now is the last result of advanceTime.
+	now ids.Timestamp
 }
 
 // expiryScan looks for the records in a range that have a TTL. The index already has those that expire in (now, floor].
@@ -126,7 +128,7 @@ func (x *expiryLogger) runStep() {
 		x.index = changefeed.ExpiryIndex{}
 	}
 	defer x.chargeIndex()
-	now := l.shared.Peers.GetReadTime(r.applied.Shard)
+	now := x.advanceTime()
 	if len(x.scans) == 0 {
 		// The last scan may have read a smaller range.
 		expectedDuration := max(x.scanDuration, time.Duration(r.applied.store.FileBytes()/scanBytesPerMillisecond)*time.Millisecond)
@@ -147,6 +149,15 @@ func (x *expiryLogger) runStep() {
 	if x.index.HasDue(now) {
 		x.scheduleStep(2 * time.Millisecond)
 	}
+}
+
+// advanceTime returns a time that a correct clock has reached. It never rests on this node's clock alone, because
+// a key that is taken early returns to the index at that time. It never falls, so a key that was due stays due.
+func (x *expiryLogger) advanceTime() ids.Timestamp {
+	applied := &x.leader.replica.applied
+	earliest, _, _ := x.leader.shared.Peers.BoundTime(applied.Shard) // zero while unknown
+	x.now = max(x.now, earliest, applied.LogTime)
+	return x.now
 }
 
 func (x *expiryLogger) chargeIndex() {
@@ -184,7 +195,7 @@ func (x *expiryLogger) listRangeExpiries(calls []Call, watched keys.RangeSet) (b
 		if byIndex == nil {
 			byIndex = map[int]*kv.RangeExpiries{}
 		}
-		deleted, now := requested.Intersect(applied.Shard.Range()), max(x.leader.shared.Peers.GetReadTime(applied.Shard), applied.LogTime)
+		deleted, now := requested.Intersect(applied.Shard.Range()), x.advanceTime()
 		expiries := &kv.RangeExpiries{Watched: watched, Deadline: now.Add(rangeExpiryLead), Deleted: deleted}
 		if byIndex[index] = expiries; x.hasIndexed(deleted, watched) {
 			expiries.Keys, expiries.CompleteThrough = x.index.ListKeys(deleted, expiries.Deadline, maxDueKeys)
