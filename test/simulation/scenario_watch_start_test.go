@@ -149,6 +149,30 @@ func TestWatchStartWaitsForLockOfExpiringRecord(t *testing.T) {
 	})
 }
 
+// The first checkout fixes the start's barrier, so the start does not wait for the second as a pending write.
+func TestWatchStartWaitsForLaterWriteOfExpiringRecord(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		hold := FormatTxnKey(rightPartition, "hold")
+		s.establishWatch(s.leader, &pb.WatchRequest{}).Disconnect()
+		s.executeTxn(newPutIfAbsent(hold, "held", 100*time.Millisecond))
+		_, resumeFirst := s.prepareTxn(newCheckout("first", homeSeat, rightSeat))
+		w := s.openWatch(s.leader, newPartitionWatch(hold, true))
+		s.RunFor(50 * time.Millisecond)
+		var second *TxnOperation
+		resumeSecond := s.suspendTask(s.other, "txn.commit.before", func() {
+			second = s.sendTxn(s.other, addOperations(newCheckout("second", homeSeat+"2"), newCheck(pb.Condition_KIND_PRESENT, hold), NewPut(hold, "sold")))
+		})
+		s.RunFor(450 * time.Millisecond)
+		resumeFirst()
+		s.RunFor(300 * time.Millisecond)
+		resumeSecond()
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, second)
+		s.True(s.RunUntil(func() bool { return w.IsEstablished }, time.Second))
+		s.requireEventWithin(0, w, pb.WatchEvent_KIND_EXISTING, hold, "sold")
+		w.Disconnect()
+	})
+}
+
 // The gateway has no replica. The partition always has a lock, and each lasts about 100 ms.
 func TestWatchStartsAmongOverlappingLocks(t *testing.T) {
 	runTxnScenarios(t, map[string]bool{"this release": false, "through v0.5.0": true}, func(s txnScenario, omitsBarrier bool) {

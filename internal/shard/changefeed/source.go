@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/statemachine"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 const (
@@ -95,12 +96,14 @@ func NewReply(shard *pb.Shard, query *peerpb.WatchQuery, through ids.Index) *pee
 	return &peerpb.WatchReply{Status: peerpb.WatchReply_STATUS_SERVED, Shard: shard, Start: covered.Start, End: covered.End, ThroughIndex: uint64(through)}
 }
 
-// AddRecords adds the first page of reply's range from rows, which is the state at its index, and ends the range with that page.
-func AddRecords(reply *peerpb.WatchReply, rows kv.RowSource) error {
+// AddRecords adds the first page of reply's range from rows and locks, which are the state at its index, and ends the range with that page.
+// A locked record has not expired, whatever its expiry, so the page is incomplete if it returns blockers.
+func AddRecords(reply *peerpb.WatchReply, rows kv.RowSource, locks *txntable.Table) (blockers txntable.Blockers, _ error) {
 	reader := kv.Reader{Source: rows, Range: reply.Shard.Range(), LogTime: ids.Timestamp(reply.LogTimeMicros)}
+	reader.OnExpiredRecord = func(key []byte) { locks.AddReadBlockers(&blockers, key, reader.LogTime) }
 	page, err := reader.Read(&pb.Request{Scan: &pb.ScanRequest{Start: reply.Start, End: reply.End}})
-	if err != nil {
-		return err
+	if err != nil || len(blockers) > 0 {
+		return blockers, err
 	}
 	for _, record := range page.Records {
 		appendEvent(reply, &pb.WatchEvent{Kind: pb.WatchEvent_KIND_EXISTING, Record: record})
@@ -108,5 +111,5 @@ func AddRecords(reply *peerpb.WatchReply, rows kv.RowSource) error {
 	if len(page.NextStart) > 0 {
 		reply.End = page.NextStart
 	}
-	return nil
+	return nil, nil
 }

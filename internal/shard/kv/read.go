@@ -39,6 +39,8 @@ type Reader struct {
 	CopiedBytes int
 	// OnSkippedRows, if set, receives each page of a scan whose counts are significant.
 	OnSkippedRows func(keys.Span, scangarbage.Counts)
+	// OnExpiredRecord, if set, receives the key of each stored record that a scan omits as expired.
+	OnExpiredRecord func(key []byte)
 
 	storeKey []byte
 }
@@ -222,7 +224,9 @@ func (r *Reader) scanRecords(scanned keys.Range, visit func(key []byte, stored r
 	err := r.Source.Scan(scanned.RecordSpan(), func(storeKey, row []byte) bool {
 		var stored record
 		if stored, decodeErr = r.decodeVisible(row); !stored.isPresent() {
-			stored.value = row
+			if stored.value = row; len(row) > 0 && r.OnExpiredRecord != nil {
+				r.OnExpiredRecord(keys.UserKey(storeKey))
+			}
 		}
 		return decodeErr == nil && visit(keys.UserKey(storeKey), stored)
 	})

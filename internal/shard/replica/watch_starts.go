@@ -90,19 +90,21 @@ func (w *watchQueries) readStart(q *watchQuery) {
 		q.done(reply)
 	} else if kv.CheckRestored(a.Txns, keys.Range{Start: reply.Start, End: reply.End}) != nil {
 		q.done(&peerpb.WatchReply{}) // The records are half restored, so the start waits as for an unavailable shard.
-	} else if blockers := a.Txns.FindPostponedExpiries(keys.Range{Start: reply.Start, End: reply.End}, a.LogTime); len(blockers) > 0 {
-		q.refuseLocked(blockers)
 	} else if snapshot, err := a.store.Snapshot(); err != nil {
 		q.done(&peerpb.WatchReply{})
 	} else {
+		locks := a.Txns.Clone()
 		w.submitCostlyRead(func() {
 			defer snapshot.Close()
 			snapshot.VisitsDeletions = true
-			if err := changefeed.AddRecords(reply, snapshot); err != nil {
+			if blockers, err := changefeed.AddRecords(reply, snapshot, locks); err != nil {
 				w.replica.handleStoreError(err)
-				reply = &peerpb.WatchReply{}
+				q.done(&peerpb.WatchReply{})
+			} else if len(blockers) > 0 {
+				q.refuseLocked(blockers)
+			} else {
+				q.done(reply)
 			}
-			q.done(reply)
 		})
 	}
 }

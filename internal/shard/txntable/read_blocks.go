@@ -5,7 +5,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // BlocksRead reports whether a lock keeps key from being read at logTime. Otherwise every reader sees its expired record as absent.
@@ -16,14 +15,6 @@ func (t *Table) BlocksRead(key []byte, logTime ids.Timestamp) (isBlocked bool) {
 		return hasKey && !isBlocked
 	})
 	return isBlocked
-}
-
-// FindPostponedExpiries returns the intents that have tested records of keyRange which are due to expire, and must not be seen as absent yet.
-func (t *Table) FindPostponedExpiries(keyRange keys.Range, logTime ids.Timestamp) (blockers Blockers) {
-	t.VisitLocks(keyRange.Start, func(lock HeldLock) bool {
-		return keyRange.Contains(lock.Key) && (lock.Mode != statepb.TxnLock_MODE_SHARED || !lock.blocksRead(logTime) || blockers.addIntent(lock.Intent))
-	})
-	return blockers
 }
 
 // FindPendingWrites returns up to maxCount intents that would write in keyRange, and have at most throughVersion.
