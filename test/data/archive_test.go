@@ -200,3 +200,13 @@ func TestStartInEmptiedLocationWritesNewBases(t *testing.T) {
 	harness.RunOn(t, cluster, "archive", "start", directory).RequireSuccess(t)
 	require.Contains(t, harness.Run(t, "export", "--from-backup", directory, "--as-of", "latest").RequireSuccess(t), "in the base")
 }
+
+// A directory in place of the token makes the command's write fail, as a full volume does.
+func TestRetentionChangesWithoutWriteToArchive(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, 1), filepath.Join(t.TempDir(), "archive")
+	harness.RunOn(t, cluster, "archive", "start", directory, "--detach").RequireSuccess(t)
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, pb.BackupTokenFile, "obstacle"), 0o700))
+	harness.RunOn(t, cluster, "archive", "start", directory, "--retention", "1h", "--detach").RequireSuccess(t)
+	require.EqualValues(t, 3600, getArchiveStatus(t, cluster).RetentionSeconds)
+}

@@ -67,19 +67,20 @@ func prepareArchive(ctx context.Context, target *target, nodes Nodes, cluster *p
 	} else if err == nil && existing.ClusterID != cluster.ClusterId {
 		err = fmt.Errorf("%s holds the archive of cluster %s, not of cluster %s: %w", target, existing.ClusterID, cluster.ClusterId, fs.ErrExist)
 	}
-	if err == nil {
-		err = target.writeToken(ctx)
+	// A change of settings writes nothing, because a shorter retention is what frees a full volume.
+	if err != nil || !isNew && cluster.Archive.IsRunning() {
+		return isNew, err
 	}
-	if err == nil {
-		err = visitLiveNodes(cluster, func(node *pb.Node) error {
-			if err := target.probeNode(ctx, nodes, ids.NodeID(node.Id)); err != nil {
-				return status.Errorf(status.Code(err), "every node must share %s with this command, as the same user, but node %d at %s does not: %s",
-					target, node.Id, node.Address, status.Convert(err).Message())
-			}
-			return nil
-		})
+	if err := target.writeToken(ctx); err != nil {
+		return isNew, err
 	}
-	return isNew, err
+	return isNew, visitLiveNodes(cluster, func(node *pb.Node) error {
+		if err := target.probeNode(ctx, nodes, ids.NodeID(node.Id)); err != nil {
+			return status.Errorf(status.Code(err), "every node must share %s with this command, as the same user, but node %d at %s does not: %s",
+				target, node.Id, node.Address, status.Convert(err).Message())
+		}
+		return nil
+	})
 }
 
 // StopArchive first gives a working archive the time to reach the present. It returns the latest time known to be restorable, or nil.
