@@ -162,6 +162,38 @@ func TestSuspendedPrefixRestoreResumesAndUndoesNoLaterWrite(t *testing.T) {
 	}
 }
 
+// The second command has found no fence, and verifies its backup while the first starts to load.
+func TestRefusedPrefixRestoreLeavesRunningOneAlone(t *testing.T) {
+	cluster := startCluster(t, 1)
+	store := connect(t, cluster.Endpoints()...)
+	loadKeys(t, store, "first", "seat/a")
+	firstDirectory := createBackup(t, cluster)
+	loadKeys(t, store, "second", "seat/a")
+	secondDirectory := createBackup(t, cluster)
+	for range 8 { // Run IDs are random, and only the higher could take over.
+		isLoading, mayLoad, result, stepCount := make(chan struct{}), make(chan struct{}), make(chan error), 0
+		secondErr := replaceSeats(t, hookedStore{store, func(*pb.RestoreStep) {
+			if stepCount++; stepCount == 2 {
+				go func() {
+					result <- replaceSeats(t, hookedStore{store, func(step *pb.RestoreStep) {
+						if step.Action == pb.RestoreStep_ACTION_LOAD {
+							close(isLoading)
+							<-mayLoad
+						}
+					}}, firstDirectory, false)
+				}()
+				<-isLoading
+			}
+		}}, secondDirectory, false)
+		resumeErr := replaceSeats(t, store, secondDirectory, true)
+		close(mayLoad)
+		require.NoError(t, <-result)
+		require.ErrorIs(t, secondErr, backup.ErrInUse)
+		require.ErrorIs(t, resumeErr, backup.ErrResumeMismatch)
+		require.Equal(t, map[string]string{"seat/a": "first"}, readValues(t, store))
+	}
+}
+
 func TestPrefixRestoreFindsATransactionThatCommitsWhileItFences(t *testing.T) {
 	cluster := startCluster(t, 1, "seat/b")
 	store := connect(t, cluster.Endpoints()...)

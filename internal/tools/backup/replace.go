@@ -66,18 +66,28 @@ func NewReplacement(ctx context.Context, store Store, options ReplaceOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	if len(status.Fences) == 0 && r.Resume {
-		return nil, fmt.Errorf("%w: no restore of %v is unfinished", ErrResumeMismatch, r.Ranges)
+	if err := r.checkOwner(status.Fences); err != nil {
+		return nil, err
 	}
 	for _, fence := range status.Fences {
-		if !r.Resume || fence.RestoreId != r.fence.RestoreId {
-			return nil, fmt.Errorf("%w: %s and the same prefixes", ErrInUse, fence.NewFailure().Message)
-		}
 		r.fence.RunId = max(r.fence.RunId, fence.RunId)
 	}
 	r.fence.RunId = (r.fence.RunId>>runBits+1)<<runBits | rand.Uint64N(1<<runBits)
 	r.spool, err = newBatchSpool(r.SpoolDirectory)
 	return r, err
+}
+
+// checkOwner requires the fences of this restore with Resume, and none without.
+func (r *Replacement) checkOwner(fences []*pb.RestoreFence) error {
+	if len(fences) == 0 && r.Resume {
+		return fmt.Errorf("%w: no restore of %v is unfinished", ErrResumeMismatch, r.Ranges)
+	}
+	for _, fence := range fences {
+		if !r.Resume || fence.RestoreId != r.fence.RestoreId {
+			return fmt.Errorf("%w: %s and the same prefixes", ErrInUse, fence.NewFailure().Message)
+		}
+	}
+	return nil
 }
 
 // Close frees the temporary file.
@@ -156,20 +166,31 @@ func (r *Replacement) releaseFences(ctx context.Context) error {
 	return err
 }
 
+// checkEarlierRun runs action, and fails unless this run may continue from the fences that it returns.
+func (r *Replacement) checkEarlierRun(ctx context.Context, action pb.RestoreStep_Action) (status *pb.RestoreStatus, earlier fenceSummary, err error) {
+	if status, err = r.runStep(ctx, action); err == nil {
+		err = r.checkOwner(status.Fences)
+	}
+	if err == nil {
+		earlier, err = r.summarizeFences(ctx, status.Fences)
+	}
+	if cleared := earlier.cleared; err == nil && cleared != nil && cleared.Source != r.fence.Source && (earlier.stage == stageReleasing || !r.Force) {
+		err = fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
+	}
+	return status, earlier, err
+}
+
 func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) error {
-	status, err := r.runStep(ctx, pb.RestoreStep_ACTION_TAKE_OVER)
+	// A takeover ends a run that is still working, so a refusal must come before it.
+	status, earlier, err := r.checkEarlierRun(ctx, pb.RestoreStep_ACTION_READ)
+	if err == nil && r.Resume {
+		status, earlier, err = r.checkEarlierRun(ctx, pb.RestoreStep_ACTION_TAKE_OVER)
+	}
 	if err != nil {
 		return err
 	}
-	earlier, err := r.summarizeFences(ctx, status.Fences)
 	cleared, links := earlier.cleared, status.Links
 	switch {
-	case err != nil:
-		return err
-	case len(earlier.fenced) == 0 && r.Resume:
-		return fmt.Errorf("%w: another command has finished the restore", ErrResumeMismatch)
-	case cleared != nil && cleared.Source != r.fence.Source && (earlier.stage == stageReleasing || !r.Force):
-		return fmt.Errorf("%w: the unfinished restore is from %s, not %s", ErrResumeMismatch, cleared.Source, r.fence.Source)
 	case earlier.stage == stageReleasing:
 		r.unconfirmedRanges = earlier.recoveredGaps
 		return nil
@@ -188,7 +209,7 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		links, err = r.fenceRanges(ctx, status)
 	}
 	if err == nil {
-		status, err = r.runStep(ctx, pb.RestoreStep_ACTION_CLEAR)
+		_, err = r.runStep(ctx, pb.RestoreStep_ACTION_CLEAR)
 	}
 	if err == nil {
 		if err = r.loadRecords(ctx, links, progress); err == nil {
@@ -196,13 +217,24 @@ func (r *Replacement) replaceRecords(ctx context.Context, progress *Progress) er
 		}
 		return err
 	}
-	// A refusal before the first clear has changed no record.
 	isRefused := errors.Is(err, ErrNeedsForce) || errors.Is(err, ErrInUse) || isRejected(err, client.ReasonDiskFull, client.ReasonInvalid) ||
 		getLockedPartition(err) != ""
-	if isRefused && cleared == nil && !slices.ContainsFunc(status.Fences, (*pb.RestoreFence).GetIsCleared) {
-		_, releaseErr := r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
-		return cmp.Or(releaseErr, err)
+	if isRefused {
+		return cmp.Or(r.releaseUnchangedRanges(ctx), err)
 	}
+	return err
+}
+
+// releaseUnchangedRanges releases this run's fences unless one is cleared, perhaps by a concurrent run from which it took that fence.
+func (r *Replacement) releaseUnchangedRanges(ctx context.Context) error {
+	status, err := r.runStep(ctx, pb.RestoreStep_ACTION_READ)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(status.Fences, func(fence *pb.RestoreFence) bool { return fence.IsCleared && fence.RunId == r.fence.RunId }) {
+		return nil
+	}
+	_, err = r.runStep(ctx, pb.RestoreStep_ACTION_RELEASE)
 	return err
 }
 
