@@ -9,6 +9,7 @@ import type { TlsOptions } from "./types.js";
 /** A node reads no further, not even a ping, while 16,384 requests or 32 MiB of one stream are unanswered. */
 const MAX_IN_FLIGHT_COUNT = 15_000;
 const SLOT_COUNT = MAX_IN_FLIGHT_COUNT;
+/** Large writes and other requests each have this limit, which one request can exceed. */
 const MAX_IN_FLIGHT_BYTES = 8 << 20;
 /** A full batch leaves at once, so that the node works on it while the caller produces the next. */
 const MAX_BATCH_COUNT = 512;
@@ -32,10 +33,17 @@ export interface ConnectionListener<A extends EncodedRequest> {
   onClose(connection: Connection<A>, error: Error, unanswered: A[]): void;
 }
 
+/** The requests that share a queue. */
+export interface RequestFlow {
+  readonly hasLargeWrites: boolean;
+}
+
 /** The unanswered attempts of one flow on one connection. */
 interface FlowUsage {
   count: number;
   byteCount: number;
+  /** The sum of the flows that share its limit of bytes. */
+  readonly total: { byteCount: number };
 }
 
 /** One stream of batched requests to one node. After any failure, a new Connection replaces it. */
@@ -74,11 +82,12 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   #attempts: (A | undefined)[] = [];
   readonly #attemptIds: number[] = [];
   readonly #usages: FlowUsage[] = [];
-  readonly #usageByFlow = new WeakMap<object, FlowUsage>();
+  readonly #usageByFlow = new WeakMap<RequestFlow, FlowUsage>();
   readonly #freeSlots: number[] = [];
   #inFlightCount = 0;
   readonly #cancelFunctions: (() => void)[] = [];
-  #inFlightBytes = 0;
+  readonly #largeWrites = { byteCount: 0 };
+  readonly #otherRequests = { byteCount: 0 };
   readonly #batch = new BinaryWriter();
   #batchCount = 0;
   #batchBytes = 0;
@@ -121,9 +130,9 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   }
 
   /** A flow may use only as much as stays free, so those whose shards are down leave room for the others. */
-  hasRoom(flow: object): boolean {
-    const { count, byteCount } = this.#getUsage(flow);
-    return count < MAX_IN_FLIGHT_COUNT - this.#inFlightCount && byteCount < MAX_IN_FLIGHT_BYTES - this.#inFlightBytes;
+  hasRoom(flow: RequestFlow): boolean {
+    const { count, byteCount, total } = this.#getUsage(flow);
+    return count < MAX_IN_FLIGHT_COUNT - this.#inFlightCount && byteCount < MAX_IN_FLIGHT_BYTES - total.byteCount;
   }
 
   /** Ends the silence of a ready node if part of a large message has arrived since the last check, or briefly for any bytes. */
@@ -157,7 +166,7 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
   }
 
   /** The requests of one turn of the event loop share a batch. */
-  send(attempt: A, flow: object, routing: Uint8Array, remainingMs: number, writeId: pb.WriteID | undefined): void {
+  send(attempt: A, flow: RequestFlow, routing: Uint8Array, remainingMs: number, writeId: pb.WriteID | undefined): void {
     const slot = this.#freeSlots.pop() ?? this.#attempts.length;
     const id = (this.#attemptIds[slot] ?? slot) + SLOT_COUNT;
     this.#attemptIds[slot] = id;
@@ -199,9 +208,12 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     this.#listener.onClose(this, error, unanswered);
   }
 
-  #getUsage(flow: object): FlowUsage {
+  #getUsage(flow: RequestFlow): FlowUsage {
     let usage = this.#usageByFlow.get(flow);
-    if (!usage) this.#usageByFlow.set(flow, (usage = { count: 0, byteCount: 0 }));
+    if (!usage) {
+      usage = { count: 0, byteCount: 0, total: flow.hasLargeWrites ? this.#largeWrites : this.#otherRequests };
+      this.#usageByFlow.set(flow, usage);
+    }
     return usage;
   }
 
@@ -209,7 +221,7 @@ export class Connection<A extends EncodedRequest = EncodedRequest> {
     usage.count += count;
     usage.byteCount += byteCount;
     this.#inFlightCount += count;
-    this.#inFlightBytes += byteCount;
+    usage.total.byteCount += byteCount;
   }
 
   #endSilence(): void {

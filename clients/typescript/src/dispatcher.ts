@@ -6,7 +6,7 @@
  */
 import { onAbort } from "./abort.js";
 import { checkTimeout, newArgumentError } from "./arguments.js";
-import type { Connection } from "./connection.js";
+import type { Connection, RequestFlow } from "./connection.js";
 import { encodeBody, type RequestKind, SCAN } from "./encoding.js";
 import { createWithoutStack, RejectedError, type RejectionReason, UnknownOutcomeError } from "./errors.js";
 import { ConnectionPool, MAX_UNAVAILABLE_MS, type PoolListener } from "./pool.js";
@@ -25,6 +25,7 @@ const MAX_REQUEST_BYTES = 8 << 20;
 /** A node queues writes of this size apart from smaller ones. */
 const MIN_LARGE_WRITE_BYTES = 16 << 10;
 const CLASS_COUNT = 4;
+const LARGE_WRITE_CLASS_INDEX = 1;
 const MIN_BACKOFF_MS = 10;
 /** It is short, because it adds to the pause after a leader fails. */
 const MAX_BACKOFF_MS = 200;
@@ -54,7 +55,7 @@ function getReason(failure: pb.Failure | undefined): RejectionReason {
 
 /** Returns the class in which a shard queues the request: small writes, large writes, gets or scans. */
 function getClassIndex(kind: RequestKind<never>, byteCount: number): number {
-  if (kind.writeIdFieldNumber) return byteCount < MIN_LARGE_WRITE_BYTES ? 0 : 1;
+  if (kind.writeIdFieldNumber) return byteCount < MIN_LARGE_WRITE_BYTES ? 0 : LARGE_WRITE_CLASS_INDEX;
   return kind === SCAN ? 3 : 2;
 }
 
@@ -65,13 +66,16 @@ export type Execute = <Body>(kind: RequestKind<Body>, request: Body, options: Ca
  * The requests of one class that wait for the same shards. Each flow has a client ID, because a shard keeps
  * all results from an ID's watermark on, which one write that waits for another shard would hold back.
  */
-class Flow {
+class Flow implements RequestFlow {
   /** The calls that wait for a connection with room, in order of arrival. */
   readonly queue = new Set<Call>();
   /** The time of the first answer that reached no leader, since the last success. */
   unavailableSince: number | undefined;
 
-  constructor(readonly windows: WindowPool) {}
+  constructor(
+    readonly windows: WindowPool,
+    readonly hasLargeWrites: boolean,
+  ) {}
 }
 
 /** One request, until its result. Only an earlier attempt's success counts beside the answer to its current one. */
@@ -266,7 +270,8 @@ export class Dispatcher implements PoolListener<Call> {
   readonly #enqueueCall = (call: Call): void => {
     if (call.isFinished) return;
     const { flows, routing } = this.#shards.findShard(call.firstKey);
-    const flow = (call.flow = flows[call.flowIndex] ??= new Flow(new WindowPool(this.#clientHigh)));
+    const isLargeWrite = call.flowIndex % CLASS_COUNT === LARGE_WRITE_CLASS_INDEX;
+    const flow = (call.flow = flows[call.flowIndex] ??= new Flow(new WindowPool(this.#clientHigh), isLargeWrite));
     const connection = flow.queue.size === 0 ? this.pool.selectConnection(call.avoided) : undefined;
     if (connection?.hasRoom(flow)) {
       this.#sendAttempt(call, connection, routing);
@@ -276,14 +281,17 @@ export class Dispatcher implements PoolListener<Call> {
     }
   };
 
+  /** A flow that has sent goes to the end, so the flows take turns with the room that responses free. */
   #sendQueued(): void {
     for (const flow of this.#waitingFlows) {
-      this.#sendFlow(flow);
-      if (flow.queue.size === 0) this.#waitingFlows.delete(flow);
+      if (this.#sendFlow(flow) || flow.queue.size === 0) this.#waitingFlows.delete(flow);
+      if (flow.queue.size > 0) this.#waitingFlows.add(flow);
     }
   }
 
-  #sendFlow(flow: Flow): void {
+  /** Returns whether it has sent a call. */
+  #sendFlow(flow: Flow): boolean {
+    let hasSent = false;
     for (const call of flow.queue) {
       const { flows, routing } = this.#shards.findShard(call.firstKey);
       const connection = this.pool.selectConnection(call.avoided);
@@ -293,6 +301,7 @@ export class Dispatcher implements PoolListener<Call> {
       } else if (connection?.hasRoom(flow)) {
         flow.queue.delete(call);
         this.#sendAttempt(call, connection, routing);
+        hasSent = true;
       } else if (connection && !call.isInDoubt && performance.now() - call.start > call.timeoutMs / 2) {
         // A backlog is shed here, while its requests can still be reported as rejected.
         this.#failCall(call, {
@@ -300,9 +309,10 @@ export class Dispatcher implements PoolListener<Call> {
           message: "the request waited half its timeout behind unanswered ones",
         });
       } else {
-        return;
+        break;
       }
     }
+    return hasSent;
   }
 
   #sendAttempt(call: Call, connection: Connection<Call>, routing: Uint8Array): void {

@@ -146,6 +146,30 @@ test("a backlog of large writes neither delays nor excludes other requests", asy
   }
 });
 
+test("large writes to many shards delay no small write, and take turns", async (context) => {
+  const prefixes = "abcdefghijkl".split("");
+  let isStalled = true;
+  const node = await startNode(context, ({ txn }) => (isStalled && txn?.mutations?.[0]?.value?.length ? "ignore" : APPLIED));
+  node.routes = prefixes.map((prefix, index) => newRoute(BigInt(index + 2), 5n, index ? prefix : "", prefixes[index + 1] ?? ""));
+  const value = Buffer.alloc(1 << 20);
+  const stalledStore = await connectToNodes(context, [node]);
+  const controller = new AbortController();
+  const settled = Promise.allSettled(prefixes.map((prefix) => stalledStore.put(prefix, value, { signal: controller.signal })));
+  try {
+    await stalledStore.put("hold", "", { timeoutMs: 5000 });
+  } finally {
+    controller.abort();
+    await settled;
+  }
+
+  isStalled = false;
+  const store = await connectToNodes(context, [node]);
+  const finished: string[] = [];
+  const putLarge = (prefix: string): Promise<number> => store.put(prefix, value, { timeoutMs: 60_000 }).then(() => finished.push(prefix));
+  await Promise.all(Array.from({ length: 8 }, () => prefixes.map(putLarge)).flat());
+  assert.equal(new Set(finished.slice(0, finished.length / 2)).size, prefixes.length);
+});
+
 test("the highest generation owns each key, in any order of the routes", () => {
   const routes = [
     newRoute(2n, 1n, "", ""),
