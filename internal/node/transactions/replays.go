@@ -21,7 +21,9 @@ func (f responderFunc) Respond(response *pb.Response) { f(response) }
 func (c *Coordinator) executeRangeDelete(request *pb.Request, responder Responder) {
 	deadline := admission.NewDeadline(c.sender.Runtime.Elapsed(), request.RemainingMs)
 	c.sender.Execute([]*pb.Request{request}, responderFunc(func(response *pb.Response) {
-		if !response.Replayed {
+		// As in the retry table, the result of the write's own attempt needs no check.
+		if !response.Replayed || response.ReplayedForWriteId {
+			response.WrittenByMicros = 0
 			responder.Respond(response)
 			return
 		}
@@ -51,7 +53,9 @@ func (s *sender) checkReplay(request *pb.Request, replayed *pb.Response, written
 				return
 			case !isApplied(checked) && answer.Failure.GetReason() != pb.Failure_REASON_RESULTS_MISSING:
 				answer = &pb.Response{Id: replayed.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: checked.Failure}
-				if request.WriteID().GetInDoubt() {
+				// The write has applied, perhaps in an attempt that this node repeated. Only a restore can take that back.
+				reason := checked.Failure.GetReason()
+				if request.WriteID().GetInDoubt() || reason != pb.Failure_REASON_RESULTS_MISSING && reason != pb.Failure_REASON_RESTORING {
 					answer.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 				}
 			}
