@@ -37,6 +37,16 @@ A restore records those entries in the shards of their ranges before it loads an
 
 A target below cluster version 4 cannot store the entries. It gets no results instead, and rejects unknown keys until they would have expired.
 
-**Cost.** A restore reads the sections that have such entries once more. **Limit.** The command of v0.5.0 loads the entries as ordinary results, and nodes of v0.5.0 that verify a piece do not report them. That release has no such check at all.
+**Cost.** A restore reads the sections that have such entries once more. **Limit.** Nodes of v0.5.0 that verify a piece do not report the entries, and that release has no such check at all.
 
 **Tests.** `TestRestoredClusterRejectsRetryOfWriteThatPrefixRestoreHadUndone` uses real processes: a backup, a per-shard backup of its copy, and an archive, each into other shards. `TestBackupCarriesUndoneWritesAmongOrderedResults` and `TestClusterThatCannotRecordUndoneWritesReplaysNoResultOfBackup` cover the rest.
+
+## The command of v0.5.0
+
+A model tester restored a prefix with that command at cluster version 4. Only the command reported the replacement, so the retry replayed as applied again. A full restore by that command likewise loaded the entries above as ordinary results.
+
+The shard now records the replacement itself when a run marks its keys as loaded without having reported one. It assumes the worst: the backup has no write of the range, and all other keys were replaced too. Recording that at the clear would have been shorter, but the exact record that follows could not narrow it. Refusing the old command would have broken a documented program. For the full restore there is no such fallback, because one shard cannot tell the others, so a shard refuses to load an unexpired entry as a result, and the later command resumes.
+
+**Cost.** After a prefix restore by the old command, the retries of the writes that it kept are rejected too, and a second restore may need `--force`.
+
+**Tests.** `TestRestoreThatRecordsNoReplacementRejectsEveryEarlierReplay` and `TestBackupCarriesUndoneWritesAmongOrderedResults`.

@@ -735,7 +735,9 @@ type UndoneWrites struct {
 	// When their idempotency results have expired. Zero removes the entries.
 	ExpiryMicros int64 `protobuf:"varint,5,opt,name=expiry_micros,json=expiryMicros,proto3" json:"expiry_micros,omitempty"`
 	// For a transaction whose home lies in one of these ranges, that range's version lowers after_version.
-	HomeVersions  []*v1.TxnLink `protobuf:"bytes,350,rep,name=home_versions,json=homeVersions,proto3" json:"home_versions,omitempty"`
+	HomeVersions []*v1.TxnLink `protobuf:"bytes,350,rep,name=home_versions,json=homeVersions,proto3" json:"home_versions,omitempty"`
+	// The run of the last restore that has recorded the entry.
+	RunId         uint64 `protobuf:"varint,351,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *UndoneWrites) GetHomeVersions() []*v1.TxnLink {
 		return x.HomeVersions
 	}
 	return nil
+}
+
+func (x *UndoneWrites) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 type TxnReference struct {
@@ -2223,7 +2232,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x03 \x01(\x06R\trestoreId\x12\x1d\n" +
 	"\n" +
-	"is_written\x18\x04 \x01(\bR\tisWritten\"\x81\x02\n" +
+	"is_written\x18\x04 \x01(\bR\tisWritten\"\x99\x02\n" +
 	"\fUndoneWrites\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12!\n" +
@@ -2231,7 +2240,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12!\n" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12#\n" +
 	"\rexpiry_micros\x18\x05 \x01(\x03R\fexpiryMicros\x129\n" +
-	"\rhome_versions\x18\xde\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\fhomeVersions\"P\n" +
+	"\rhome_versions\x18\xde\x02 \x03(\v2\x13.splitkv.v1.TxnLinkR\fhomeVersions\x12\x16\n" +
+	"\x06run_id\x18\xdf\x02 \x01(\x04R\x05runId\"P\n" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +

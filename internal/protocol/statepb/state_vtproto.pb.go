@@ -257,6 +257,7 @@ func (m *UndoneWrites) CloneVT() *UndoneWrites {
 	r.AfterVersion = m.AfterVersion
 	r.LastVersion = m.LastVersion
 	r.ExpiryMicros = m.ExpiryMicros
+	r.RunId = m.RunId
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1111,6 +1112,9 @@ func (this *UndoneWrites) EqualVT(that *UndoneWrites) bool {
 				return false
 			}
 		}
+	}
+	if this.RunId != that.RunId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2573,6 +2577,13 @@ func (m *UndoneWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunId))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.HomeVersions) > 0 {
 		for iNdEx := len(m.HomeVersions) - 1; iNdEx >= 0; iNdEx-- {
@@ -4196,6 +4207,9 @@ func (m *UndoneWrites) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RunId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6455,6 +6469,25 @@ func (m *UndoneWrites) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10971,6 +11004,25 @@ func (m *UndoneWrites) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,6 +67,10 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 			break
 		}
 		// A stored row that does not decode counts as corruption of the store.
+		if IsUndoneWrites(loaded) && ids.Timestamp(loaded.ExpiresAtMicros) > e.entry.LogTime {
+			setRejection(undoneWritesLoaded, response)
+			return
+		}
 		if !isIdempotencyRowValid(loaded.Result) {
 			response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, &pb.Failure{
 				Reason:  pb.Failure_REASON_INVALID,

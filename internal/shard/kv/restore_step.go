@@ -116,6 +116,8 @@ func (e *Evaluator) changeFences(write *Write, part keys.Range) (failure *pb.Fai
 		return nil
 	case pb.RestoreStep_ACTION_CLEAR:
 		failure = e.deleteRange(write, part)
+	case pb.RestoreStep_ACTION_MARK_LOADED:
+		e.recordUnreportedReplacement(step.Fence, part)
 	case pb.RestoreStep_ACTION_FENCE:
 		if failure = e.txns.FindRangeBlockers(part).NewFailure(); len(e.txns.ListFences(keys.Range{}))-len(e.txns.ListFences(part)) >= maxFenceCount {
 			failure = tooManyFences

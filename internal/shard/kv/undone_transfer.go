@@ -19,6 +19,12 @@ import (
 // undoneKeyPrefix is too long to equal the digest in the key of a value row.
 const undoneKeyPrefix = pb.ReservedIdempotencyKeyPrefix + "writes-undone-by-restore/"
 
+// undoneWritesLoaded stops a command that does not know these results, because it would tell no other shard of their ranges.
+var undoneWritesLoaded = &pb.Failure{
+	Reason:  pb.Failure_REASON_INVALID,
+	Message: "the backup has writes that a prefix restore had just undone; repeat the restore with --resume, with a command later than v0.5.0",
+}
+
 // listUndoneResults returns a result for each unexpired entry of keyRange, in order.
 func (s *ShardReader) listUndoneResults(keyRange keys.Range) (results []*pb.IdempotencyResult) {
 	if s.Reader.Locks == nil {

@@ -27,6 +27,23 @@ func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
 	e.addUndoneWrites(step, part, version, e.ttlBase.Add(maxIdempotencyWindow))
 }
 
+// recordUnreportedReplacement assumes the worst of the keys for which the run of fence has recorded nothing, as the command
+// of v0.5.0 does not: that its backup has none of their writes, and that it has replaced all other keys too.
+func (e *Evaluator) recordUnreportedReplacement(fence *pb.RestoreFence, part keys.Range) {
+	if !e.clusterVersion.Allows(ids.FeatureRestoreHistory) {
+		return
+	}
+	var recorded keys.RangeSet
+	for _, undone := range e.txns.ListUndoneWrites(part) {
+		if undone.RunId == fence.RunId {
+			recorded = append(recorded, undone.Range())
+		}
+	}
+	for _, gap := range recorded.ListGaps(part) {
+		e.recordReplacement(&pb.RestoreStep{Fence: fence, ReplacedRanges: []*pb.TxnLink{{}}}, gap)
+	}
+}
+
 // recordRestoredUndoneWrites requires that the shard's versions have passed those of the backup. It covers no later write.
 func (e *Evaluator) recordRestoredUndoneWrites(step *pb.RestoreStep, part keys.Range) {
 	if len(e.txns.ListUndoneWrites(keys.Range{})) >= maxUndoneRangeCount {
@@ -41,7 +58,7 @@ func (e *Evaluator) recordRestoredUndoneWrites(step *pb.RestoreStep, part keys.R
 func (e *Evaluator) addUndoneWrites(step *pb.RestoreStep, part keys.Range, lastVersion uint64, expiry ids.Timestamp) {
 	next := &statepb.UndoneWrites{
 		AfterMicros: step.SourceTimeMicros, AfterVersion: step.SourceVersion, LastVersion: lastVersion, ExpiryMicros: int64(expiry),
-		HomeVersions: slices.Clone(step.HomeVersions),
+		HomeVersions: slices.Clone(step.HomeVersions), RunId: step.Fence.RunId,
 	}
 	for _, earlier := range e.txns.ListUndoneWrites(keys.Range{}) {
 		if ids.Timestamp(earlier.ExpiryMicros) <= e.entry.LogTime {

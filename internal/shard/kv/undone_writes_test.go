@@ -1,12 +1,15 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // The backup has the participant through version 5, and the homes before "p" through version 2.
@@ -63,11 +66,47 @@ func TestBackupCarriesUndoneWritesAmongOrderedResults(t *testing.T) {
 	require.True(t, step.EqualVT(DecodeUndoneWrites(undone)))
 	require.Equal(t, "sofa", string(DecodeUndoneWrites(scanResults("sofa")[0]).Fence.Start))
 
-	// The command of an earlier release loads it like any other result.
+	// The command of an earlier release would load it like any other result.
+	loadResults := func(results ...*pb.IdempotencyResult) *pb.Response {
+		return s.executeRequest(&pb.Request{Load: &pb.LoadRequest{IdempotencyResults: results}})
+	}
+	require.Equal(t, pb.Failure_REASON_INVALID, loadResults(undone).Failure.GetReason())
+
+	// The nodes of an earlier release have stored it.
 	before, after := undone.CloneVT(), undone.CloneVT()
 	before.Partition, before.IdempotencyKey, after.IdempotencyKey = []byte("order"), []byte("cart"), []byte("cart")
-	load := &pb.LoadRequest{IdempotencyResults: []*pb.IdempotencyResult{before, undone, after}}
-	require.EqualValues(t, 3, s.executeRequest(&pb.Request{Load: load}).LoadedCount)
+	require.EqualValues(t, 2, loadResults(before, after).LoadedCount)
+	storeKey := keys.AppendIdempotencyKey(nil, undone.Partition, undone.IdempotencyKey)
+	s.rows[string(storeKey)] = append(AppendRecordHeader(nil, 1, ids.Timestamp(undone.ExpiresAtMicros)), undone.Result...)
 	require.Len(t, scanResults(""), 3)
 	require.False(t, IsUndoneWrites(after))
+}
+
+// The command of v0.5.0 sends no ACTION_RECORD_REPLACEMENT. An earlier restore's entry must not stand for it.
+func TestRestoreThatRecordsNoReplacementRejectsEveryEarlierReplay(t *testing.T) {
+	s := newTestShard(t)
+	executeStep := func(runID uint64, step *pb.RestoreStep) pb.Failure_Reason {
+		step.Fence = &pb.RestoreFence{Start: []byte("seat"), End: []byte("seau"), RestoreId: 1, RunId: runID}
+		return s.executeRequest(&pb.Request{RestoreStep: step}).Failure.GetReason()
+	}
+	restore := func(runID uint64, records ...*pb.RestoreStep) {
+		for _, step := range slices.Concat(
+			[]*pb.RestoreStep{{Action: pb.RestoreStep_ACTION_FENCE}, {Action: pb.RestoreStep_ACTION_CLEAR}}, records,
+			[]*pb.RestoreStep{{Action: pb.RestoreStep_ACTION_MARK_LOADED}, {Action: pb.RestoreStep_ACTION_RELEASE}},
+		) {
+			require.Zero(t, executeStep(runID, step))
+		}
+	}
+	checkReplay := func(version uint64) pb.Failure_Reason {
+		write := &pb.ReplayedWrite{Home: []byte("seat"), Version: version, WrittenByMicros: int64(s.now)}
+		return executeStep(1, &pb.RestoreStep{Action: pb.RestoreStep_ACTION_CHECK_REPLAY, ReplayedWrite: write})
+	}
+	first := s.execute(newIncrement("seat", 1)).Version
+	restore(2, &pb.RestoreStep{Action: pb.RestoreStep_ACTION_RECORD_REPLACEMENT, SourceVersion: first})
+	second := s.execute(newIncrement("seat", 1)).Version
+	require.Zero(t, checkReplay(first))
+	restore(3)
+	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay(first))
+	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay(second))
+	require.Zero(t, checkReplay(s.execute(newIncrement("seat", 1)).Version))
 }
