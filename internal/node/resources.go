@@ -37,11 +37,9 @@ func (n *Node) sampleResources() {
 		pacer.RecordLoad(resources.CoreUtilization, n.gateway.HasStandingBacklog(), signals.SampleInterval)
 	}
 	n.shared.Engine.SetCoresBusy(resources.HasBusyCores())
-	slowRequestCount, requestCount := n.shared.Latency.CountSlowRequests(snapshot.SlowRequestDuration)
 	n.shared.Snapshots.ObserveForeground(snapshot.Foreground{
 		Delay:          resources.RunQueueDelay + resources.DiskWait + resources.NetworkWait,
 		OperationCount: logStats.SyncDurations.Count + uint64(n.shared.Counters.Reads.Load()),
-		RequestCount:   requestCount, SlowRequestCount: slowRequestCount,
 	})
 	if !wasSaturated && resources.Saturated != pb.Resource_RESOURCE_UNSPECIFIED {
 		n.directory.NotifyChange()

@@ -4401,9 +4401,7 @@ type Replica struct {
 	// For a learner: the voter that sends its first snapshot. Zero below cluster version 2.
 	SourceReplicaId uint64 `protobuf:"varint,5,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
 	// For a learner: requests queue up until it serves, so its snapshot is not paced.
-	Urgent bool `protobuf:"varint,130,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// For a learner: it adds no capacity, so its first snapshot slows down while requests are at risk.
-	Deferrable    bool `protobuf:"varint,310,opt,name=deferrable,proto3" json:"deferrable,omitempty"`
+	Urgent        bool `protobuf:"varint,130,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4476,13 +4474,6 @@ func (x *Replica) GetSourceReplicaId() uint64 {
 func (x *Replica) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
-	}
-	return false
-}
-
-func (x *Replica) GetDeferrable() bool {
-	if x != nil {
-		return x.Deferrable
 	}
 	return false
 }
@@ -5165,7 +5156,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vleader_rate\x18) \x01(\rR\n" +
 	"leaderRate\x12-\n" +
 	"\x12batch_delay_micros\x18\x84\x02 \x01(\rR\x10batchDelayMicros\x12-\n" +
-	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xeb\x02\n" +
+	"\x12hybrid_time_micros\x18\xa0\x01 \x01(\x10R\x10hybridTimeMicros\"\xd2\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
@@ -5173,17 +5164,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\x0e2\x18.splitkv.v1.Replica.RoleR\x04role\x12.\n" +
 	"\x13replaces_replica_id\x18\x04 \x01(\x04R\x11replacesReplicaId\x12*\n" +
 	"\x11source_replica_id\x18\x05 \x01(\x04R\x0fsourceReplicaId\x12\x17\n" +
-	"\x06urgent\x18\x82\x01 \x01(\bR\x06urgent\x12\x1f\n" +
-	"\n" +
-	"deferrable\x18\xb6\x02 \x01(\bR\n" +
-	"deferrable\"d\n" +
+	"\x06urgent\x18\x82\x01 \x01(\bR\x06urgent\"d\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x01\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x02\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x03\x12\x11\n" +
-	"\rROLE_OUTGOING\x10\x04\"\xb8\x01\n" +
+	"\rROLE_OUTGOING\x10\x04J\x06\b\xb6\x02\x10\xb7\x02\"\xb8\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

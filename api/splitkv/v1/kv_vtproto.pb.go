@@ -1376,7 +1376,6 @@ func (m *Replica) CloneVT() *Replica {
 	r.ReplacesReplicaId = m.ReplacesReplicaId
 	r.SourceReplicaId = m.SourceReplicaId
 	r.Urgent = m.Urgent
-	r.Deferrable = m.Deferrable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3328,9 +3327,6 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
-		return false
-	}
-	if this.Deferrable != that.Deferrable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7026,18 +7022,6 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Deferrable {
-		i--
-		if m.Deferrable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -8726,9 +8710,6 @@ func (m *Replica) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceReplicaId))
 	}
 	if m.Urgent {
-		n += 3
-	}
-	if m.Deferrable {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18110,26 +18091,6 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
-		case 310:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deferrable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27912,26 +27873,6 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
-		case 310:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deferrable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

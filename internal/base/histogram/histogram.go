@@ -51,17 +51,6 @@ func (d *Durations) Read() Reading {
 	return reading
 }
 
-// CountAbove returns the number of observations that are longer than bound, which must be one of a bucket, and that of all.
-func (d *Durations) CountAbove(bound time.Duration) (aboveCount, totalCount uint64) {
-	for index := range d.counts {
-		count := d.counts[index].Load()
-		if totalCount += count; index > 0 && bounds[index-1] >= bound {
-			aboveCount += count
-		}
-	}
-	return aboveCount, totalCount
-}
-
 // Accumulator joins consecutive observations of one bucket, so that they cost one update of the shared counters.
 type Accumulator struct {
 	target        *Durations

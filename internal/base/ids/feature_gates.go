@@ -100,8 +100,5 @@ const FeatureRestoreHistory = Feature(ClusterVersion4)
 // FeatureSourceRaces allows a leader to ask a second voter for a learner's snapshot. An older leader keeps the log for only one source.
 const FeatureSourceRaces = Feature(ClusterVersion4)
 
-// FeatureDeferrableMoves allows a descriptor to mark a learner as deferrable.
-const FeatureDeferrableMoves = Feature(ClusterVersion4)
-
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }

@@ -213,8 +213,6 @@ type Action struct {
 	Source ids.NodeID
 	// IsUrgent means that a backlog grows until the move has ended.
 	IsUrgent bool
-	// IsDeferrable means that the move may slow down while requests are at risk.
-	IsDeferrable bool
 	// ConcurrentTargets holds To of the shard's other moves, and then zeros.
 	ConcurrentTargets [maxConcurrentMoves - 1]ids.NodeID
 }
@@ -244,9 +242,7 @@ func (a Action) Command() *peerpb.Command {
 	command := &peerpb.Command{ShardId: uint64(a.Shard)}
 	switch a.Kind {
 	case MoveReplica:
-		move := &peerpb.Move{
-			FromNodeId: uint64(a.From), ToNodeId: uint64(a.To), SourceNodeId: uint64(a.Source), Urgent: a.IsUrgent, Deferrable: a.IsDeferrable,
-		}
+		move := &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To), SourceNodeId: uint64(a.Source), Urgent: a.IsUrgent}
 		for _, target := range a.ConcurrentTargets {
 			if target != 0 {
 				move.ConcurrentNodeIds = append(move.ConcurrentNodeIds, uint64(target))

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 // A node sends at most moveSlots' worth of snapshots at once, and receives as
@@ -115,8 +113,6 @@ func (s *shard) hasCapacity(kind Kind, to *node) bool {
 type slotUse struct {
 	source, to *node
 	slotCount  int
-	// isOverdue excludes repairs, which would otherwise pile up where all are slow.
-	isOverdue, isDeferrable bool
 }
 
 func newSlotUse(s *shard, source, to *node) slotUse {
@@ -143,25 +139,6 @@ func (p *planner) addSlotUse(use slotUse, sign int) {
 			p.targets.insert(n)
 		}
 	}
-}
-
-// runWithFreedSlots lets the actions of rule ignore those of slowSlotUses that pass isFreed.
-func (p *planner) runWithFreedSlots(isFreed func(slotUse) bool, rule func()) {
-	freed := slices.DeleteFunc(slices.Clone(p.slowSlotUses), func(use slotUse) bool { return !isFreed(use) })
-	for _, use := range freed {
-		p.addSlotUse(use, -1)
-	}
-	rule()
-	for _, use := range freed {
-		p.addSlotUse(use, 1)
-	}
-}
-
-// canDeferMoves reports whether a snapshot of s stays well ahead of the log at a deferrable move's
-// lowest rate. A learner that needs more log than its snapshot holds gets another snapshot.
-func (s *Shard) canDeferMoves() bool {
-	const maxLogShare = 0.25
-	return s.ShardID() != ids.SystemShard && s.Load.GetWriteBytesPerSecond() <= maxLogShare*signals.GetMinDeferrableRate(s.Load.GetDiskBytes())
 }
 
 // getOverdueDuration returns the age from which a move of s is so slow that it uses little of what its slots stand for.

@@ -96,6 +96,6 @@ func TestMovesOfLeaderlessShardsReleaseTheirSlots(t *testing.T) {
 		s.Leader, s.Replicas = 0, append(s.Replicas, &pb.Replica{NodeId: 3, Role: pb.Replica_ROLE_LEARNER})
 	}
 	require.Empty(t, m.controller.Decide(time.Second, &m.Cluster), "an election must not release the slots")
-	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 4, From: 4, To: 3, Reason: ReasonDeadNode, IsDeferrable: true}},
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 4, From: 4, To: 3, Reason: ReasonDeadNode}},
 		m.controller.Decide(10*time.Second, &m.Cluster))
 }

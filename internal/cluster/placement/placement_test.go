@@ -130,7 +130,7 @@ func TestRepairSkipsNodeWithoutDiskSpace(t *testing.T) {
 	m.addShard(0, 1, 2, 3)
 	m.Nodes[2].Health = Dead
 	m.Nodes[3].Load = &pb.NodeLoad{DiskTotalBytes: 100 << 30, DiskFreeBytes: 5<<30 + 1<<20}
-	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 5, Reason: ReasonDeadNode, IsDeferrable: true}}, m.decide())
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 5, Reason: ReasonDeadNode}}, m.decide())
 }
 
 func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
@@ -140,7 +140,7 @@ func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
 	m.Nodes[2].Health, m.Nodes[4].Health = Dead, Dead
 	require.Empty(t, m.run(t, time.Minute))
 	m.Nodes[4].Health = Live
-	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 5, Reason: ReasonDeadNode, IsDeferrable: true}}, m.decide())
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 5, Reason: ReasonDeadNode}}, m.decide())
 }
 
 func TestFullDiskShedsReplicas(t *testing.T) {

@@ -22,8 +22,8 @@ type planner struct {
 	targets      *targetIndex
 	peers        peerTable
 	actions      []Action
-	// slowSlotUses are those of the running moves that are overdue or deferrable.
-	slowSlotUses []slotUse
+	// overdueSlotUses are those of the overdue moves, except for repairs, which would otherwise pile up where all are slow.
+	overdueSlotUses []slotUse
 }
 
 type node struct {
@@ -72,7 +72,7 @@ func decide(cluster *Cluster, commandLimit int) []Action {
 	if !p.frozen {
 		// Relief is what ends a delay, so it does not yield to one.
 		p.setSlotLimits(true)
-		p.runWithFreedSlots(func(use slotUse) bool { return use.isDeferrable }, p.relieve)
+		p.relieve()
 	}
 	if !p.frozen && !cluster.IsPartial {
 		p.setSlotLimits(false)
@@ -201,7 +201,6 @@ func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool
 func (p *planner) hasBudget() bool { return p.unpaced || len(p.actions) < p.commandLimit }
 
 func (p *planner) addAction(s *shard, action Action) {
-	action.IsDeferrable = action.Kind == MoveReplica && action.To != 0 && (s.isRepair(action) || action.Reason == ReasonBalance) && s.canDeferMoves()
 	p.actions, s.hasNewAction = append(p.actions, action), true
 	p.project(s, action)
 }
@@ -212,9 +211,8 @@ func (p *planner) project(s *shard, action Action) {
 	s.busy = true
 	if kind == MoveReplica && to != nil && !s.isStalled && !s.FindReplicaOnNode(action.To).IsVoter() {
 		use := newSlotUse(s, cmp.Or(p.findNode(action.Source), s.leader), to)
-		use.isOverdue, use.isDeferrable = s.hasOverdueMove && !s.isRepair(action), s.FindReplicaOnNode(action.To).GetDeferrable()
-		if p.addSlotUse(use, 1); use.isOverdue || use.isDeferrable {
-			p.slowSlotUses = append(p.slowSlotUses, use)
+		if p.addSlotUse(use, 1); s.hasOverdueMove && !s.isRepair(action) {
+			p.overdueSlotUses = append(p.overdueSlotUses, use)
 		}
 	}
 	p.targets.remove(from, to)

@@ -11,7 +11,7 @@ import (
 
 // repair starts the mandatory actions. Shards that are short of a voter get
 // the free slots first: the system shard, and then the hottest. They wait
-// neither for their own moves, nor for the slots of other shards' overdue ones, nor for those of repairs that are more deferrable.
+// neither for their own moves, nor for the slots of other shards' overdue ones.
 func (p *planner) repair() {
 	for _, s := range p.shards {
 		if reason := p.findCancelReason(s); reason != "" {
@@ -26,15 +26,14 @@ func (p *planner) repair() {
 			zones.add(n.Zone)
 		}
 	}
-	degraded := p.listDegradedShards()
-	for _, isDeferrable := range []bool{false, true} {
-		p.runWithFreedSlots(func(use slotUse) bool { return use.isOverdue || use.isDeferrable && !isDeferrable }, func() {
-			for _, s := range degraded {
-				if s.canDeferMoves() == isDeferrable {
-					p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
-				}
-			}
-		})
+	for _, use := range p.overdueSlotUses {
+		p.addSlotUse(use, -1)
+	}
+	for _, s := range p.listDegradedShards() {
+		p.restoreVoters(s, min(p.getVoterTarget(s), availableCount))
+	}
+	for _, use := range p.overdueSlotUses {
+		p.addSlotUse(use, 1)
 	}
 	for _, s := range p.shards {
 		if !s.busy {
@@ -99,10 +98,9 @@ func (p *planner) findCancelReason(s *shard) Reason {
 }
 
 // hasStarvedTarget reports whether move is overdue at a node that has become starved, and a healthy one could take the replica.
-// A deferrable move is late on purpose, and its shard is quiet enough for such a node.
 func (p *planner) hasStarvedTarget(s *shard, move Action) bool {
 	to := p.findNode(move.To)
-	if !s.hasOverdueMove || move.IsDeferrable || s.FindReplicaOnNode(move.To).GetRole() != pb.Replica_ROLE_LEARNER || !to.isStarved() {
+	if !s.hasOverdueMove || s.FindReplicaOnNode(move.To).GetRole() != pb.Replica_ROLE_LEARNER || !to.isStarved() {
 		return false
 	}
 	other := p.getRepairTargets().findEquivalent(s, to)

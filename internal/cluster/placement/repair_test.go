@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -84,7 +83,7 @@ func TestRepairStartsBesideTheMoveOfItsShard(t *testing.T) {
 		m.beginMove(0, leavingID, 4)
 		m.Nodes[4].Machine = m.Nodes[leavingID-1].Machine // The repair may end first.
 		require.Equal(t, []Action{{
-			Kind: MoveReplica, Shard: 2, From: 3, To: 6, Source: expectedSource, Reason: ReasonDeadNode, IsDeferrable: true, ConcurrentTargets: [2]ids.NodeID{4},
+			Kind: MoveReplica, Shard: 2, From: 3, To: 6, Source: expectedSource, Reason: ReasonDeadNode, ConcurrentTargets: [2]ids.NodeID{4},
 		}}, m.decide())
 		require.Empty(t, m.decide())
 	}
@@ -110,34 +109,7 @@ func TestRepairTakesTheSlotsOfOverdueMoves(t *testing.T) {
 		actions = m.decide()
 	}
 	require.InDelta(t, m.Shards[1].getOverdueDuration(), m.now, float64(time.Second))
-	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 4, Reason: ReasonDeadNode, IsDeferrable: true}}, actions)
-}
-
-func TestOnlyRepairsThatStayAheadOfTheLogAreDeferrable(t *testing.T) {
-	isDeferrable := map[ids.ShardID]bool{}
-	for _, action := range newDegradedModel(6, 1000, 30_000).decide() {
-		isDeferrable[action.Shard] = action.Command().GetMove().Deferrable
-	}
-	require.Equal(t, map[ids.ShardID]bool{2: true, 3: false}, isDeferrable)
-}
-
-func TestReliefTakesTheSlotsOfDeferrableMoves(t *testing.T) {
-	for _, isDeferrable := range []bool{false, true} {
-		m := newModel(4)
-		for index := range 2 {
-			m.addShard(0, 1, 2, 3)
-			m.beginMove(index, 3, 4)
-			m.Shards[index].Replicas[3].Deferrable = isDeferrable
-		}
-		for range 12 {
-			m.addShard(16_000, ids.NodeID(1+len(m.Shards)%3), ids.NodeID(1+(len(m.Shards)+1)%3), ids.NodeID(1+(len(m.Shards)+2)%3))
-		}
-		hasMove := false
-		for range 20 {
-			hasMove = hasMove || slices.ContainsFunc(m.decide(), func(action Action) bool { return action.Kind == MoveReplica && !action.IsDeferrable })
-		}
-		require.Equal(t, isDeferrable, hasMove)
-	}
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 4, Reason: ReasonDeadNode}}, actions)
 }
 
 func TestRepairWaitsForTheVoterThatIsNotStarved(t *testing.T) {
@@ -154,15 +126,6 @@ func TestRepairWaitsForTheVoterThatIsNotStarved(t *testing.T) {
 		}
 		require.Equal(t, []ids.NodeID{expectedSource, expectedSource}, sources)
 	}
-}
-
-func TestHotRepairTakesTheSlotsOfDeferrableOnes(t *testing.T) {
-	m := newDegradedModel(4, 1000, 1000, 1000, 30_000)
-	for index := range 2 {
-		m.beginMove(index, 3, 4)
-		m.Shards[index].Replicas[3].Deferrable = true
-	}
-	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 5, From: 3, To: 4, Reason: ReasonDeadNode}}, m.decide())
 }
 
 func TestNeitherOfTwoMovesIsCancelledForTheOther(t *testing.T) {

@@ -105,17 +105,6 @@ func (r *Recorder) VisitHistograms(visit func(Operation, *Histograms)) {
 	}
 }
 
-// CountSlowRequests is histogram.Durations.CountAbove for the served requests that are not slow by nature.
-func (r *Recorder) CountSlowRequests(bound time.Duration) (slowCount, totalCount uint64) {
-	for index, kind := range operationKinds {
-		if !kind.IsBulk && !kind.ReadsRange {
-			aboveCount, count := r.histograms[index].Total.CountAbove(bound)
-			slowCount, totalCount = slowCount+aboveCount, totalCount+count
-		}
-	}
-	return slowCount, totalCount
-}
-
 // Batch adds the served requests of one entry, or of one batch of reads.
 type Batch struct {
 	recorder *Recorder

@@ -2956,9 +2956,7 @@ type Move struct {
 	// The targets of the moves beside which this one may run. Any other running move refuses it.
 	ConcurrentNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=concurrent_node_ids,json=concurrentNodeIds,proto3" json:"concurrent_node_ids,omitempty"`
 	// Sets Replica.urgent of the learner.
-	Urgent bool `protobuf:"varint,130,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// Sets Replica.deferrable of the learner.
-	Deferrable    bool `protobuf:"varint,310,opt,name=deferrable,proto3" json:"deferrable,omitempty"`
+	Urgent        bool `protobuf:"varint,130,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3038,13 +3036,6 @@ func (x *Move) GetConcurrentNodeIds() []uint64 {
 func (x *Move) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
-	}
-	return false
-}
-
-func (x *Move) GetDeferrable() bool {
-	if x != nil {
-		return x.Deferrable
 	}
 	return false
 }
@@ -3151,10 +3142,8 @@ type SnapshotMessage struct {
 	WrittenCount uint64 `protobuf:"varint,94,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
 	// Set with accept: for how long in all the receiver has had nothing to do but wait for the sender.
 	SenderWaitMicros int64 `protobuf:"varint,310,opt,name=sender_wait_micros,json=senderWaitMicros,proto3" json:"sender_wait_micros,omitempty"`
-	// Set with offer: the rate that the sender's requests allow a deferrable snapshot, or 0 for any.
-	DeferrableBytesPerSecond int64 `protobuf:"varint,311,opt,name=deferrable_bytes_per_second,json=deferrableBytesPerSecond,proto3" json:"deferrable_bytes_per_second,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotMessage) Reset() {
@@ -3274,13 +3263,6 @@ func (x *SnapshotMessage) GetWrittenCount() uint64 {
 func (x *SnapshotMessage) GetSenderWaitMicros() int64 {
 	if x != nil {
 		return x.SenderWaitMicros
-	}
-	return 0
-}
-
-func (x *SnapshotMessage) GetDeferrableBytesPerSecond() int64 {
-	if x != nil {
-		return x.DeferrableBytesPerSecond
 	}
 	return 0
 }
@@ -4179,7 +4161,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05Merge\x12$\n" +
 	"\x0eright_shard_id\x18\x01 \x01(\x04R\frightShardId\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"\v\n" +
-	"\tGetStatus\"\x8e\x02\n" +
+	"\tGetStatus\"\xf5\x01\n" +
 	"\x04Move\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -4191,16 +4173,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"generation\x12$\n" +
 	"\x0esource_node_id\x18\x05 \x01(\x04R\fsourceNodeId\x12.\n" +
 	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\x12\x17\n" +
-	"\x06urgent\x18\x82\x01 \x01(\bR\x06urgent\x12\x1f\n" +
-	"\n" +
-	"deferrable\x18\xb6\x02 \x01(\bR\n" +
-	"deferrable\"\xd5\x01\n" +
+	"\x06urgent\x18\x82\x01 \x01(\bR\x06urgentJ\x06\b\xb6\x02\x10\xb7\x02\"\xd5\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xfc\x04\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xc4\x04\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -4216,8 +4195,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"pull_count\x18] \x01(\x04R\tpullCount\x12#\n" +
 	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\x12-\n" +
-	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicros\x12>\n" +
-	"\x1bdeferrable_bytes_per_second\x18\xb7\x02 \x01(\x03R\x18deferrableBytesPerSecond\"\x9e\x03\n" +
+	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicrosJ\x06\b\xb7\x02\x10\xb8\x02\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -903,7 +903,6 @@ func (m *Move) CloneVT() *Move {
 	r.Generation = m.Generation
 	r.SourceNodeId = m.SourceNodeId
 	r.Urgent = m.Urgent
-	r.Deferrable = m.Deferrable
 	if rhs := m.ConcurrentNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -977,7 +976,6 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.PullCount = m.PullCount
 	r.WrittenCount = m.WrittenCount
 	r.SenderWaitMicros = m.SenderWaitMicros
-	r.DeferrableBytesPerSecond = m.DeferrableBytesPerSecond
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2590,9 +2588,6 @@ func (this *Move) EqualVT(that *Move) bool {
 	if this.Urgent != that.Urgent {
 		return false
 	}
-	if this.Deferrable != that.Deferrable {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2693,9 +2688,6 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 		return false
 	}
 	if this.SenderWaitMicros != that.SenderWaitMicros {
-		return false
-	}
-	if this.DeferrableBytesPerSecond != that.DeferrableBytesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5681,18 +5673,6 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Deferrable {
-		i--
-		if m.Deferrable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -5898,13 +5878,6 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DeferrableBytesPerSecond != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferrableBytesPerSecond))
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xb8
 	}
 	if m.SenderWaitMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderWaitMicros))
@@ -7696,9 +7669,6 @@ func (m *Move) SizeVT() (n int) {
 	if m.Urgent {
 		n += 3
 	}
-	if m.Deferrable {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7798,9 +7768,6 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	}
 	if m.SenderWaitMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SenderWaitMicros))
-	}
-	if m.DeferrableBytesPerSecond != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferrableBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14257,26 +14224,6 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
-		case 310:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deferrable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14877,25 +14824,6 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SenderWaitMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 311:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeferrableBytesPerSecond", wireType)
-			}
-			m.DeferrableBytesPerSecond = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DeferrableBytesPerSecond |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22484,26 +22412,6 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
-		case 310:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deferrable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23108,25 +23016,6 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SenderWaitMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 311:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeferrableBytesPerSecond", wireType)
-			}
-			m.DeferrableBytesPerSecond = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DeferrableBytesPerSecond |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

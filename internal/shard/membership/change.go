@@ -77,8 +77,7 @@ func enterJoint(view View, incoming, outgoing *pb.Replica) *Change {
 	change.Raft.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	if incoming != nil {
 		member := change.Next.FindReplica(incoming.ReplicaID())
-		member.Role, member.ReplacesReplicaId, member.SourceReplicaId = pb.Replica_ROLE_INCOMING, 0, 0
-		member.Urgent, member.Deferrable = false, false
+		member.Role, member.ReplacesReplicaId, member.SourceReplicaId, member.Urgent = pb.Replica_ROLE_INCOMING, 0, 0, false
 		change.addStep(raftpb.ConfChangeAddNode, incoming)
 	}
 	if outgoing != nil {

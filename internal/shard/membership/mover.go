@@ -91,9 +91,7 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 		return nil, fmt.Errorf("shard %d already has a replica on node %d", shard.Id, to)
 	case to != 0:
 		change := addLearner(shard, to, from.ReplicaID(), chooseSource(view, from.ReplicaID(), ids.NodeID(move.SourceNodeId)))
-		learner := change.Next.FindReplicaOnNode(to)
-		learner.Urgent = move.Urgent && view.ClusterVersion.Allows(ids.FeatureUrgentMoves)
-		learner.Deferrable = move.Deferrable && view.ClusterVersion.Allows(ids.FeatureDeferrableMoves)
+		change.Next.FindReplicaOnNode(to).Urgent = move.Urgent && view.ClusterVersion.Allows(ids.FeatureUrgentMoves)
 		return []*Change{change}, nil
 	}
 	if change := enterJoint(view, nil, from); change != nil {

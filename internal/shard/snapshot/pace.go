@@ -1,11 +1,9 @@
 package snapshot
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -28,37 +26,21 @@ const (
 	minOperationsPerSecond = 40
 )
 
-// A node's requests are at risk if Foreground.Delay reaches riskDelay, since each waits for several resources in
-// turn. They also are if it reaches contentionDelay, and one in slowRequestDivisor takes longer than SlowRequestDuration.
-// The node then halves the rate that it allows deferrable snapshots. See journal/deferrable-moves.md.
-const (
-	// SlowRequestDuration is a quarter of the latency that a repair may cause, because a lower rate takes time to show.
-	SlowRequestDuration = 250 * time.Millisecond
-	slowRequestDivisor  = 100
-	contentionDelay     = 8 * time.Millisecond
-	riskDelay           = 50 * time.Millisecond
-)
-
 // Foreground describes a node's requests.
 type Foreground struct {
 	// Delay is how long the slower ones have recently waited for cores, the disk and the network.
 	Delay time.Duration
 	// OperationCount is cumulative, and covers the log's syncs and the reads.
 	OperationCount uint64
-	// RequestCount is cumulative too. SlowRequestCount of those took longer than SlowRequestDuration.
-	RequestCount, SlowRequestCount uint64
 }
 
 // delayMonitor compares a node's requests with those before its present series of transfers.
 type delayMonitor struct {
 	pace atomic.Int32 // a peerpb.SnapshotPace, for any task
-	// deferrableRate limits each deferrable snapshot, in bytes per second, unless it is zero. It outlasts
-	// a transfer, which would otherwise be over before it had found the rate.
-	deferrableRate atomic.Int64
 
 	// baselineDelay is a moving average, which stands still until settledTime.
 	baselineDelay, settledTime time.Duration
-	lastSample                 Foreground
+	lastOperationCount         uint64
 	lastTime                   time.Duration
 }
 
@@ -69,29 +51,13 @@ func (m *delayMonitor) addSample(sample Foreground, hasTransfers bool, now time.
 		m.baselineDelay += (sample.Delay - m.baselineDelay) / baselineSampleCount
 	}
 	pace := peerpb.SnapshotPace_SNAPSHOT_PACE_FASTER
-	if float64(sample.OperationCount-m.lastSample.OperationCount) < minOperationsPerSecond*(now-m.lastTime).Seconds() {
+	if float64(sample.OperationCount-m.lastOperationCount) < minOperationsPerSecond*(now-m.lastTime).Seconds() {
 		pace = peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED
 	} else if sample.Delay > time.Duration(maxDelayRatio*float64(m.baselineDelay))+delayTolerance {
 		pace = peerpb.SnapshotPace_SNAPSHOT_PACE_SLOWER
 	}
 	m.pace.Store(int32(pace))
-	m.updateDeferrableRate(pace != peerpb.SnapshotPace_SNAPSHOT_PACE_UNLIMITED && m.areRequestsAtRisk(sample))
-	m.lastSample, m.lastTime = sample, now
-}
-
-func (m *delayMonitor) areRequestsAtRisk(sample Foreground) bool {
-	slowCount, requestCount := sample.SlowRequestCount-m.lastSample.SlowRequestCount, sample.RequestCount-m.lastSample.RequestCount
-	return sample.Delay >= riskDelay || sample.Delay >= contentionDelay && slowCount*slowRequestDivisor > requestCount
-}
-
-func (m *delayMonitor) updateDeferrableRate(areRequestsAtRisk bool) {
-	rate := float64(m.deferrableRate.Load())
-	if areRequestsAtRisk {
-		rate = max(min(cmp.Or(rate, minBytesPerSecond), minBytesPerSecond)/2, signals.GetMinDeferrableRate(0))
-	} else if rate *= rateIncrease; rate > initialBytesPerSecond {
-		rate = 0
-	}
-	m.deferrableRate.Store(int64(rate))
+	m.lastOperationCount, m.lastTime = sample.OperationCount, now
 }
 
 func (m *delayMonitor) getPace() peerpb.SnapshotPace { return peerpb.SnapshotPace(m.pace.Load()) }

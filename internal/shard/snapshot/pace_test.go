@@ -70,61 +70,6 @@ func TestUrgentLearnerIsNotPaced(t *testing.T) {
 	require.Less(t, durations[true], durations[false]/2)
 }
 
-func TestDeferrableRateFallsOnlyWhileRequestsAreAtRisk(t *testing.T) {
-	for name, test := range map[string]struct {
-		delay            time.Duration
-		slowRequestCount uint64
-		isAtRisk         bool
-	}{
-		"long waits":                      {riskDelay, 0, true},
-		"slow requests on a busy node":    {contentionDelay, 20, true},
-		"few slow requests":               {contentionDelay, 10, false},
-		"requests that wait for no queue": {time.Millisecond, 500, false},
-	} {
-		var monitor delayMonitor
-		var sample Foreground
-		var now time.Duration
-		addSamples := func(duration, delay time.Duration, slowRequestCount uint64) int64 {
-			for end := now + duration; now < end; {
-				now += repeatInterval
-				sample = Foreground{delay, sample.OperationCount + 100, sample.RequestCount + 1000, sample.SlowRequestCount + slowRequestCount}
-				monitor.addSample(sample, false, now)
-			}
-			return monitor.deferrableRate.Load()
-		}
-		require.EqualValues(t, map[bool]int{true: 4 << 20}[test.isAtRisk], addSamples(time.Second, test.delay, test.slowRequestCount), name)
-		require.Zero(t, addSamples(10*time.Second, contentionDelay, 0), name)
-	}
-}
-
-func TestOnlyTheFirstSnapshotOfADeferrableLearnerYields(t *testing.T) {
-	for name, test := range map[string]struct {
-		isSenderAtRisk, isDeferrable bool
-		leaderTerm, estimatedBytes   uint64
-		expectedRate                 int64
-	}{
-		"sender at risk":   {true, true, 0, 0, 4 << 20},
-		"receiver at risk": {false, true, 0, 0, 4 << 20},
-		"large shard":      {true, true, 0, 600 << 20, 10 << 20},
-		"relief":           {true, false, 0, 0, minBytesPerSecond},
-		"second snapshot":  {true, true, 5, 0, minBytesPerSecond},
-	} {
-		f := newFixture(t, 1)
-		for interval := range uint64(4) {
-			map[bool]*Manager{false: f.receiver, true: f.sender}[test.isSenderAtRisk].ObserveForeground(Foreground{Delay: time.Second, OperationCount: 100 * interval})
-		}
-		f.intercept = func(message *peerpb.SnapshotMessage) int { return map[bool]int{true: 1}[message.Chunk == nil] }
-		transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{
-			Shard: &pb.Shard{Id: 7, Replicas: []*pb.Replica{{ReplicaId: 4, Deferrable: test.isDeferrable}}}, ToReplicaId: 4,
-			LeaderTerm: test.leaderTerm, EstimatedBytes: test.estimatedBytes,
-		}, func(_ bool, opened func(Stream, error)) {
-			opened(&fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 100)}, nil)
-		}, func(error) {})
-		f.RunFor(time.Second)
-		require.Equal(t, test.expectedRate, f.receiver.transfers[transfer.id].end.(*receiver).getRate(), name)
-	}
-}
-
 func TestSenderWaitExcludesTheReceiversOwnPace(t *testing.T) {
 	for _, isSenderSlow := range []bool{false, true} {
 		f := newFixture(t, 1)

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/env"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -45,9 +44,7 @@ type receiver struct {
 	isTimerSet   bool
 	pacer        pacer
 	senderPace   peerpb.SnapshotPace
-	// senderDeferrableRate is the deferrableRate of the sender's node.
-	senderDeferrableRate int64
-	waits                waitMeter
+	waits        waitMeter
 	// intervalBytes were pulled since the last tick.
 	intervalBytes uint64
 	// intervalStart is nextWrite at the last tick, and lastIntervalChunks were written in the interval before.
@@ -126,7 +123,7 @@ func (r *receiver) recordArrival(index uint64) {
 
 func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 	if message.Offer != nil {
-		r.senderPace, r.senderDeferrableRate, r.senderAcceptsPullCount = message.Pace, message.DeferrableBytesPerSecond, message.AcceptsPullCount
+		r.senderPace, r.senderAcceptsPullCount = message.Pace, message.AcceptsPullCount
 	}
 	switch chunk := message.Chunk; {
 	case message.Offer != nil && !r.isAccepted:
@@ -188,13 +185,7 @@ func (r *receiver) getRate() int64 {
 	if r.rank.isUrgent {
 		return r.BytesPerSecond
 	}
-	rate := r.pacer.getRate(r.BytesPerSecond)
-	for _, limit := range []int64{r.senderDeferrableRate, r.manager.delays.deferrableRate.Load()} {
-		if limit > 0 && r.isDeferrable() {
-			rate = min(rate, max(limit, int64(signals.GetMinDeferrableRate(r.totalBytes.Load()))))
-		}
-	}
-	return rate
+	return r.pacer.getRate(r.BytesPerSecond)
 }
 
 // getWindow returns how many chunks may be outstanding, and how many one pull requests.

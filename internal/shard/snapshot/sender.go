@@ -26,7 +26,7 @@ type sender struct {
 // repeat also tells a receiver that is paced or installing that the sender is alive.
 func (s *sender) repeat() {
 	delays := &s.manager.delays
-	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), DeferrableBytesPerSecond: delays.deferrableRate.Load(), AcceptsPullCount: true})
+	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), AcceptsPullCount: true})
 }
 
 func (*sender) recordTask(time.Duration) {}

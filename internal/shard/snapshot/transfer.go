@@ -64,11 +64,6 @@ func (t *Transfer) GetSenderWait() time.Duration { return time.Duration(t.sender
 // GetIndex returns the log index of the store that is being sent, or zero before the receiver accepts.
 func (t *Transfer) GetIndex() ids.Index { return ids.Index(t.index.Load()) }
 
-// isDeferrable excludes a leader's own snapshot. That follows a first one, which the log may have outrun.
-func (t *Transfer) isDeferrable() bool {
-	return t.offer.LeaderTerm == 0 && t.offer.Shard.FindReplica(ids.ReplicaID(t.offer.ToReplicaId)).GetDeferrable()
-}
-
 func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {
 		if !t.isFinished {
