@@ -7,7 +7,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -21,15 +20,12 @@ const (
 	voterSetsLifetime = time.Second
 	catchUpTimeout    = time.Second
 	lossProbeInterval = 4 * time.Millisecond
-	// Above maxStarvedShare of its cores, a node with fewer than its peers is only a smaller machine.
-	maxStarvedShare = 0.4
 )
 
 // healthSampler feeds the node's leadership.Monitor. One task at a time runs it.
 type healthSampler struct {
 	node            *Node
 	voterSets       [][]ids.NodeID
-	fellowVoters    []ids.NodeID
 	voterSetsExpiry time.Duration
 	unhealthyReason string
 	// catchUpEnd is catchUpTimeout after learnerAppendCount last rose.
@@ -63,8 +59,6 @@ func (s *healthSampler) updateVerdict() {
 	now, syncs, resources := shared.Runtime.Elapsed(), shared.Log.GetSyncTimes(), n.options.GetResourceSignals()
 	if now >= s.voterSetsExpiry {
 		s.voterSets, s.voterSetsExpiry = n.listVoterSets(), now+voterSetsLifetime
-		voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.voterSets...))))
-		s.fellowVoters = slices.DeleteFunc(voters, func(voter ids.NodeID) bool { return voter == shared.NodeID })
 	}
 	if count := shared.Counters.LearnerAppends.Load(); count != s.learnerAppendCount {
 		s.learnerAppendCount, s.catchUpEnd = count, now+catchUpTimeout
@@ -76,7 +70,7 @@ func (s *healthSampler) updateVerdict() {
 		UncommittedBytes: shared.WriteScheduler.GetUncommittedBytes(),
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,
 	}, now)
-	if s.isStarved(resources.AvailableCPUShare) {
+	if shared.Health.IsStarved() {
 		n.FanIn().ReportStarvation(now)
 	}
 	for _, peer := range shared.Health.ListUrgentPeers() {
@@ -98,22 +92,6 @@ func (s *healthSampler) updateVerdict() {
 		}
 	}
 	n.directory.NotifyChange()
-}
-
-// isStarved reports whether others take most of the node's cores, and leave it clearly fewer than its median fellow voter has.
-func (s *healthSampler) isStarved(availableShare float64) bool {
-	if availableShare > maxStarvedShare {
-		return false
-	}
-	shared := s.node.shared
-	var coreCounts []float64
-	for _, peer := range s.fellowVoters {
-		if coreCount := shared.Health.GetAvailableCoreCount(peer); coreCount > 0 {
-			coreCounts = append(coreCounts, coreCount)
-		}
-	}
-	slices.Sort(coreCounts)
-	return len(coreCounts) > 0 && signals.GetCPURatio(shared.Health.GetAvailableCoreCount(shared.NodeID), coreCounts[len(coreCounts)/2]) < 1
 }
 
 func (n *Node) listVoterSets() (sets [][]ids.NodeID) {

@@ -18,16 +18,19 @@ const (
 )
 
 // limitCore gives m one core, on which the fetches of writes wait for all other work, as they do in a saturated process.
-func (s *scenario) limitCore(m *Machine) (undo func()) {
+func (s *scenario) limitCore(m *Machine) (undo func()) { return s.limitSharedCore(m, 1) }
+
+// limitSharedCore is limitCore for one of processCount processes that share the core equally.
+func (s *scenario) limitSharedCore(m *Machine, processCount time.Duration) (undo func()) {
 	var busyUntil time.Duration
 	filter := s.Network.Drop(func(packet *Packet) bool {
 		busyUntil = max(busyUntil, s.Elapsed())
 		if packet.To == m {
-			busyUntil += receiveCost * time.Duration(len(packet.Message.Forward.GetRequests()))
+			busyUntil += processCount * receiveCost * time.Duration(len(packet.Message.Forward.GetRequests()))
 		}
 		for _, response := range packet.Message.ForwardReply.GetResponses() {
 			if packet.From == m && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
-				busyUntil += serviceCost
+				busyUntil += processCount * serviceCost
 			}
 		}
 		return false

@@ -1,6 +1,9 @@
 package signals
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// The kernel's work on a node's packets, a tunnel's, and the hypervisor's steal all grow with the node's own
@@ -17,6 +20,8 @@ const (
 	coreUsageHalfLife = time.Second
 	// Estimates within cpuTolerance of each other may differ only by their nodes' present roles.
 	cpuTolerance = 1.6
+	// minRecoveredCPURatio is the part of a healthy node's CPU at which a starved one has recovered.
+	minRecoveredCPURatio = 0.75
 )
 
 // CoreUsage divides the time of the cores on which a process may run. Each field is a number of cores.
@@ -56,4 +61,19 @@ func GetCPURatio(available, otherAvailable float64) float64 {
 		return available / otherAvailable
 	}
 	return 1
+}
+
+// FindHealthyCPU sorts some nodes' available CPU, and returns that of a healthy node, or zero without any. That
+// is the upper quartile, since a tunnel or a hypervisor may take much of most machines.
+func FindHealthyCPU(available []float64) float64 {
+	if len(available) == 0 {
+		return 0
+	}
+	slices.Sort(available)
+	return available[3*len(available)/4]
+}
+
+// IsStarved reports whether a node's available CPU is clearly less than healthy, or if it wasStarved, not yet near it.
+func IsStarved(available, healthy float64, wasStarved bool) bool {
+	return GetCPURatio(available, healthy) < 1 || wasStarved && available > 0 && available < minRecoveredCPURatio*healthy
 }

@@ -44,8 +44,8 @@ type linkHealth struct {
 	segmentCounts
 	// measuredAt estimates when the latest round trip began, by this node's clock.
 	measuredAt time.Duration
-	// latestRoundTrip is known only for this node's links.
-	latestRoundTrip time.Duration
+	// latestRoundTrip, which ended at replyTime, is known only for this node's links.
+	latestRoundTrip, replyTime time.Duration
 	// delay and isCongested describe the replica messages that the node receives from the peer.
 	delay       messageDelay
 	isCongested bool

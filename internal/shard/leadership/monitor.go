@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -54,6 +55,7 @@ type Monitor struct {
 	lastReadings            Readings
 	lastUpdate              time.Duration
 	verdict                 verdict
+	starvation              starvationDetector
 	losses                  lossyPeerDetector
 	congestion              congestionDetector
 	// reportsValidFrom is when the node next adopts its peers' verdict that it is congested.
@@ -69,6 +71,7 @@ type assessment struct {
 	urgentPeers                []ids.NodeID
 	lossyPeers, congestedPeers []ids.NodeID
 	verdict                    verdict
+	isStarved                  bool
 }
 
 type peerSamples struct {
@@ -132,11 +135,16 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	isCongested := now >= m.reportsValidFrom && next.view.isReportedCongested(readings.VoterSets)
 	m.verdict.observeQueue(isCongested || isSuspect, readings.UncommittedBytes, next.view.findShortestRoundTrip(readings.VoterSets), now)
 	m.verdict.update(isCongested || isSuspect, isCongested || isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
-	if !m.verdict.isSlow {
+	m.starvation.update(&next.view, readings, elapsed, now)
+	switch next.isStarved = m.starvation.isStarved; {
+	case !m.verdict.isSlow && !m.starvation.verdict.isSlow:
 		next.slowReason = ""
-	} else if next.slowReason == "" && isCongested {
+	case next.slowReason != "":
+	case !m.verdict.isSlow:
+		next.slowReason = fmt.Sprintf("it gets %.1f of its %g cores, and a majority needs it", readings.AvailableCoreCount, readings.CoreCount)
+	case isCongested:
 		next.slowReason = "its messages reach its peers late"
-	} else if next.slowReason == "" {
+	default:
 		next.slowReason = next.view.describeSlowness()
 	}
 	next.congestedPeers, next.urgentPeers = m.congestion.update(&next.view, readings.VoterSets, now)
@@ -187,7 +195,7 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 		delay.duration = max(delay.duration-2*maxTimerDelay, 0)
 		own.links[node] = linkHealth{
 			roundTrip: min(peer.roundTrips.getQuantile(0.5), latest), segmentCounts: peer.loss.segmentCounts, measuredAt: peer.previousReplyTime,
-			latestRoundTrip: latest, delay: delay,
+			latestRoundTrip: latest, replyTime: peer.roundTrips.lastTime, delay: delay,
 		}
 		if peer.health != nil {
 			view.nodes[node] = *peer.health
@@ -236,6 +244,9 @@ func (m *Monitor) IsLinkFull() bool { return m.published.Load().verdict.isLinkFu
 
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }
+
+// IsStarved reports whether others take most of this node's cores, and leave it clearly fewer than a healthy peer has.
+func (m *Monitor) IsStarved() bool { return m.published.Load().isStarved }
 
 // IsSlow reports whether node, which may be this one, has declared itself slow, or IsImpaired.
 func (m *Monitor) IsSlow(node ids.NodeID) bool {

@@ -20,6 +20,7 @@ type impairment struct {
 	lossRate, cpuUtilization         float64
 	// linkBytesPerSecond, if set, is the speed of a link that holds all of the node's uncommitted entries.
 	linkBytesPerSecond int64
+	isDown             bool
 }
 
 // model connects the Monitors of one shard's three voters, whose IDs are 0 to 2. The
@@ -62,7 +63,7 @@ func (m *model) runFor(duration time.Duration) {
 		for index, monitor := range m.monitors {
 			own, readings := impairments[index], &m.readings[index]
 			for peer, other := range impairments {
-				if peer != index && (index == m.leader || peer == m.leader || m.now%time.Second == 0) {
+				if peer != index && !own.isDown && !other.isDown && (index == m.leader || peer == m.leader || m.now%time.Second == 0) {
 					roundTrip := time.Millisecond + own.sendDelay + other.sendDelay + own.timerDelay + other.timerDelay
 					monitor.ObserveRoundTrip(ids.NodeID(peer), roundTrip, m.monitors[peer].GetSample(), m.now)
 				}
@@ -76,7 +77,7 @@ func (m *model) runFor(duration time.Duration) {
 			monitor.Update(*readings, m.now)
 		}
 		for offset := 1; offset < 3 && m.monitors[m.leader].GetSlowReason() != ""; offset++ {
-			if next := (m.leader + offset) % 3; !m.monitors[m.leader].IsSlow(ids.NodeID(next)) {
+			if next := (m.leader + offset) % 3; !impairments[next].isDown && !m.monitors[m.leader].IsSlow(ids.NodeID(next)) {
 				m.leader = next
 				m.transferCount++
 			}

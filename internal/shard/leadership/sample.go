@@ -15,7 +15,7 @@ import (
 func (m *Monitor) encodeHealth(own nodeHealth, congestedPeers []ids.NodeID, now time.Duration) *peerpb.HealthSample {
 	sample := &peerpb.HealthSample{
 		LogSyncMicros: encodeDelay(m.syncs.getQuantile(0.5)), SchedulingDelayMicros: encodeDelay(own.schedulingDelay),
-		CoreCount: float32(own.coreCount), AvailableCoreCount: float32(own.availableCoreCount), IsSlow: m.verdict.isSlow,
+		CoreCount: float32(own.coreCount), AvailableCoreCount: float32(own.availableCoreCount), IsSlow: m.verdict.isSlow || m.starvation.verdict.isSlow,
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.peers)) {
 		peer := m.peers[node]
