@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// A starved node has recovered once it gets minRecoveredCPUShare of what a healthy one does.
-	minRecoveredCPUShare = 0.75
-	// A hypervisor mostly takes cores for seconds. So the leader of a quiet shard, and a hot shard's follower that
-	// no majority needs, leave only after shortRecoveryTimeout, and a quiet shard's replica after longRecoveryTimeout.
+	// A hypervisor mostly takes cores for seconds. So a quiet shard waits for shortRecoveryTimeout before it stops depending on
+	// a starved node, unless a backlog grows. A follower that no majority needs stays that long if hot, and else for longRecoveryTimeout.
 	shortRecoveryTimeout, longRecoveryTimeout = 10 * time.Second, time.Minute
 	// Here a shard is hot if its leader has minHotMeanShare of a node's mean work. Any shard is much of a starved node's capacity.
 	minHotMeanShare = 0.25
@@ -25,7 +23,7 @@ func (c *Controller) updateStarvation(now time.Duration, cluster *Cluster, healt
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
 		share, start := n.getReportedCPUShare(), c.starvationStarts[n.Id]
-		if signals.GetCPURatio(share, healthyShare) < 1 || start != 0 && share > 0 && share < minRecoveredCPUShare*healthyShare {
+		if signals.IsStarved(share, healthyShare, start != 0) {
 			starts[n.Id] = cmp.Or(start, now)
 			n.starvedCPUShare, n.starvedDuration = share/healthyShare, now-starts[n.Id]
 		}
@@ -36,8 +34,7 @@ func (c *Controller) updateStarvation(now time.Duration, cluster *Cluster, healt
 	}
 }
 
-// findHealthyCPUShare returns the share of its cores that a healthy node can get. That is the
-// upper quartile, since a tunnel or a hypervisor may take much of every machine.
+// findHealthyCPUShare returns the share of its cores that a healthy node can get.
 func findHealthyCPUShare(cluster *Cluster) float64 {
 	var shares []float64
 	for index := range cluster.Nodes {
@@ -45,11 +42,7 @@ func findHealthyCPUShare(cluster *Cluster) float64 {
 			shares = append(shares, n.getReportedCPUShare())
 		}
 	}
-	if len(shares) == 0 {
-		return 1
-	}
-	slices.Sort(shares)
-	return shares[3*len(shares)/4]
+	return cmp.Or(signals.FindHealthyCPU(shares), 1)
 }
 
 func (n *Node) lacksCores() bool {
@@ -91,7 +84,9 @@ func (r *reliefRound) isQuietOnStarvedNode(s *shard, n *node) bool {
 // awaitsRecovery reports whether the overloaded node n is starved, but not for long enough to justify an action of kind on s.
 func (r *reliefRound) awaitsRecovery(s *shard, n *node, kind Kind) bool {
 	switch isQuiet := r.isQuietOnStarvedNode(s, n); {
-	case isQuiet && kind == TransferLeader:
+	case isQuiet && kind == MoveReplica && r.hasBusyHotShard(n):
+		return true
+	case isQuiet && (kind == TransferLeader || s.needsStarvedFollower):
 		return n.starvedDuration < shortRecoveryTimeout && !n.needsUrgentMoves()
 	case isQuiet:
 		return n.starvedDuration < longRecoveryTimeout
@@ -99,13 +94,18 @@ func (r *reliefRound) awaitsRecovery(s *shard, n *node, kind Kind) bool {
 	return n.getFairShare(n.overload.resource) < 1 && s.leader != n && !s.needsStarvedFollower && n.starvedDuration < shortRecoveryTimeout
 }
 
+// hasBusyHotShard reports whether a hot shard of the starved node n splits or moves. A quiet one's snapshot would delay that.
+func (r *reliefRound) hasBusyHotShard(n *node) bool {
+	return slices.ContainsFunc(n.shards, func(s *shard) bool { return s.busy && !r.isQuietOnStarvedNode(s, n) })
+}
+
 // compareCPUShares ranks healthy nodes first, and then starved ones by their CPU.
 func compareCPUShares(a, b *node) int { return cmp.Compare(b.getCPUShare(), a.getCPUShare()) }
 
-func (c *Cluster) hasStarvedFollower(s *Shard) bool {
+func (c *Cluster) hasStarvedVoter(s *Shard) bool {
 	return slices.ContainsFunc(s.Replicas, func(replica *pb.Replica) bool {
 		n := c.findNode(replica.NodeID())
-		return n != nil && n.isStarved() && replica.IsVoter() && replica.NodeID() != s.Leader
+		return n != nil && n.isStarved() && replica.IsVoter()
 	})
 }
 

@@ -185,3 +185,96 @@ func TestClusterWithStarvedNodesComesToRest(t *testing.T) {
 		m.settle(t)
 	})
 }
+
+// newStarvedPairModel has shards on nodes 1 and 2, which have a sixth of their cores, and on the silent node 3.
+func newStarvedPairModel(shardCount int, writesPerSecond float64) *model {
+	m := newModel(9)
+	m.cpuShares, m.Nodes[2].Health = map[ids.NodeID]float64{1: 1.0 / 6, 2: 1.0 / 6}, Suspect
+	for index := range shardCount {
+		m.addShard(writesPerSecond, 1, 2, 3)
+		m.Shards[index].Load.DiskBytes = 64 << 20
+	}
+	return m
+}
+
+func TestQuietShardsThatNeedStarvedVotersLeaveOnceTheirBacklogGrows(t *testing.T) {
+	m := newStarvedPairModel(24, 1200)
+	for index := range ids.NodeID(60) {
+		m.addShard(4000, 4+index%6, 4+(index+1)%6, 4+(index+2)%6)
+	}
+	require.Greater(t, m.getPeakDemand(), 1.5)
+	m.run(t, 5*time.Second)
+	require.Less(t, m.getPeakDemand(), 1.0)
+}
+
+func TestMovesOffStarvedFollowerAreUrgentWhileItsShardsHaveBacklog(t *testing.T) {
+	m := newStarvedModel(9)
+	m.Nodes[2].Health, m.servesAll = Suspect, true
+	for index := range 6 {
+		m.addShard(15_000, 1, 2, 3)
+		m.Shards[index].Load.DiskBytes = 64 << 20
+	}
+	view := m.observe()
+	view.Nodes[0].Load.SaturatedResource = pb.Resource_RESOURCE_UNSPECIFIED
+	for _, s := range view.Shards {
+		s.Load.ArrivalsPerSecond *= 2
+	}
+	view.Nodes[1].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+	actions := m.controller.Decide(time.Second, view)
+	require.NotEmpty(t, actions)
+	for _, action := range actions {
+		require.True(t, action.IsUrgent && action.From == 3 && action.Source == 1, action)
+	}
+}
+
+// A new Controller knows neither why a shard moves, nor that it has just split.
+func TestSplitDiscardsNoMoveOfSmallShardThatNeedsStarvedFollower(t *testing.T) {
+	m := newStarvedPairModel(1, 30_000)
+	m.beginMove(0, 3, 4)
+	require.Zero(t, countActions(m.decide(), SplitShard))
+	m.Shards[0].Load.DiskBytes = 2 << 30
+	require.Equal(t, 1, countActions(m.decide(), SplitShard))
+}
+
+func TestLargeHotShardSplitsBeforeItLeavesStarvedFollowers(t *testing.T) {
+	m := newModel(9)
+	m.cpuShares, m.snapshotBytesPerSecond = map[ids.NodeID]float64{2: 0.25, 3: 0.25}, 128<<20
+	m.addShard(80_000, 1, 2, 3)
+	m.Shards[0].Load.DiskBytes = 2 << 30
+	require.Equal(t, []Action{{Kind: SplitShard, Shard: 2, Reason: ReasonCPU, PartCount: 6}}, m.run(t, roundInterval))
+	require.Zero(t, countActions(m.run(t, time.Minute), SplitShard))
+	require.Less(t, m.getPeakDemand(), 0.9)
+}
+
+func TestStarvedNodeIsRelievedInSaturatedCluster(t *testing.T) {
+	m := newModel(8)
+	m.cpuShares, m.servesAll = map[ids.NodeID]float64{2: 0.5}, true
+	for index := range ids.NodeID(32) {
+		m.addShard(14_000, 1+index%8, 1+(index+1)%8, 1+(index+2)%8)
+	}
+	actions := m.run(t, shortRecoveryTimeout+time.Second)
+	require.True(t, slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == TransferLeader && action.From == 2 }), actions)
+}
+
+// The follower was leaving when its leader died, and won the election. The system shard has a new leader too.
+func TestLargeShardSplitsAlthoughItsStarvedLeaderIsMoving(t *testing.T) {
+	m := newStarvedModel(9)
+	m.Nodes[0].Health = Suspect
+	m.addShard(60_000, 2, 1, 3)
+	m.beginMove(0, 2, 4)
+	m.Shards[0].Load.DiskBytes = 2 << 30
+	m.Shards[0].Progress = []*pb.ReplicaStatus{{NodeId: 1, Disconnected: true}, {NodeId: 2, Current: true}, {NodeId: 3, Current: true}}
+	require.Equal(t, 1, countActions(m.decide(), SplitShard))
+}
+
+func TestQuietShardsLeaveStarvedVotersAfterHotOnes(t *testing.T) {
+	m := newStarvedPairModel(4, 1200)
+	m.Shards[0].Load.WritesPerSecond, m.Shards[0].Load.DiskBytes, m.snapshotBytesPerSecond = 10_000, 400<<20, 100<<20
+	for index := range ids.NodeID(60) {
+		m.addShard(4000, 4+index%6, 4+(index+1)%6, 4+(index+2)%6)
+	}
+	m.cpuShares = map[ids.NodeID]float64{1: 0.1, 2: 0.1}
+	actions := m.run(t, 2*time.Second)
+	require.NotEmpty(t, actions)
+	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == MoveReplica && action.Shard > 2 && action.Shard < 6 }), actions)
+}

@@ -85,7 +85,7 @@ type Node struct {
 	hasFailedTransfer bool
 	// hasSnapshotLoad means that its signals still include the work of a snapshot.
 	hasSnapshotLoad bool
-	// leadsSurge means that it leads a shard that may be replacing a starved follower, and whose demand far exceeds what is served.
+	// leadsSurge means that it leads a shard that may be replacing a starved voter, and whose demand far exceeds what is served.
 	leadsSurge bool
 	// wasRelieved means that relief has recently taken work off it.
 	wasRelieved bool

@@ -72,15 +72,13 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	c.updateStarvation(now, cluster, healthyCPUShare)
 	c.updateBacklogs(now, cluster, healthyCPUShare)
 	served, mean := measureNodes(cluster)
-	bulk := sumWork(cluster, getBulkWork)
-	var minWork work
-	minWork.addMultiple(mean, getMinSkew(cluster))
+	bulk, skew := sumWork(cluster, getBulkWork), getMinSkew(cluster)
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
 		// A snapshot keeps its two ends busy only for a while, but it explains no surge.
 		current := c.overloads[ids.NodeID(n.Id)]
 		if n.needsRelief && n.isAvailable() && (now >= c.getNodeHistory(n).snapshotUntil || n.leadsSurge || current != nil && !current.isInferred) {
-			c.recordSaturation(now, n, served[index], bulk[index], minWork)
+			c.recordSaturation(now, n, served[index], bulk[index], mean, skew)
 		}
 	}
 	for index := 0; index < len(cluster.Shards) && len(c.overloads) > 0; index++ {
@@ -133,7 +131,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 		if leader == nil || signals.GetLeaderCost(s.Load) < minCost {
 			continue
 		}
-		leader.leadsSurge = leader.leadsSurge || signals.GetDemandRatio(s.Load) >= minSurgeDemandRatio && s.IsMoving() && cluster.hasStarvedFollower(&s)
+		leader.leadsSurge = leader.leadsSurge || signals.GetDemandRatio(s.Load) >= minSurgeDemandRatio && s.IsMoving() && cluster.hasStarvedVoter(&s)
 		if resource := s.Load.SaturatedResource; IsShardSaturated(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
 			leader.saturatedResource, leader.needsRelief = resource, leader.needsRelief || !s.mayHaveSlowLeader
 			if leader.saturatedDimension = getDimension(resource); s.Load.ReadBytesPerSecond > s.Load.WriteBytesPerSecond {
@@ -177,7 +175,7 @@ func getMinSkew(cluster *Cluster) float64 {
 	return minSkew
 }
 
-func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, minWork work) {
+func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, mean work, skew float64) {
 	next := overload{resource: n.saturatedResource, dimension: n.saturatedDimension, saturatedTime: now}
 	next.capacity = served[next.dimension] + bulk[next.dimension]
 	if next.dimension == writtenBytes {
@@ -186,7 +184,10 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, bulk, 
 		next.capacity = max(next.capacity, n.getCPUShare()*c.coreCapacity.addSample(now, served[requestCost], coreCount))
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
-	next.isSkewed = served[next.dimension] >= n.getFairShare(next.resource)*minWork[next.dimension]
+	if n.isStarved() { // Its share of the CPU sets it apart, also where most nodes are saturated.
+		skew = minSkew
+	}
+	next.isSkewed = served[next.dimension] >= n.getFairShare(next.resource)*skew*mean[next.dimension]
 	if served[next.dimension] == 0 || current == nil && !next.isSkewed {
 		return
 	}

@@ -69,6 +69,11 @@ func (p *planner) relieve() {
 		return
 	}
 	r := p.newReliefRound()
+	for _, n := range overloaded {
+		if n.isStarved() {
+			r.splitLeavingShards(n)
+		}
+	}
 	overloaded = slices.DeleteFunc(overloaded, func(n *node) bool { return r.getExcess(n) <= 1 })
 	for _, n := range overloaded {
 		if n.isStarved() {
@@ -218,6 +223,9 @@ func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
 		if source, leaving := s.findSource(from), s.findLeavingVoter(from); source == nil || leaving == nil || onlyLeaders && s.leader != from {
 			minDensity = max(minDensity, from.getDensity(s)/maxDensityRatio)
 		} else if to := r.findTarget(s, from, leaving); to != nil {
+			if r.splitBeforeMove(s, from) {
+				return false
+			}
 			move := Action{
 				Kind: MoveReplica, Shard: s.ShardID(), From: leaving.getID(), To: to.getID(), Source: source.getID(),
 				Reason: reliefReasons[from.overload.resource], IsUrgent: from.needsUrgentMoves(), ConcurrentTargets: s.listConcurrentTargets(),
@@ -236,6 +244,7 @@ func (n *node) hasCPUDemand(ratio float64) bool {
 
 // findLeavingVoter returns the voter whose move would relieve from, or nil if s cannot move now. If from could not work
 // off a backlog, or waits for a starved follower, a hot shard's silent voter is replaced without waiting for its timeout, so that the new one can take the leadership.
+// So is that of any shard whose majority needs from, if that is starved.
 func (s *shard) findLeavingVoter(from *node) *node {
 	if !slices.Contains(s.voters, from) {
 		return nil
@@ -243,7 +252,8 @@ func (s *shard) findLeavingVoter(from *node) *node {
 	// A starved node leads nothing, so no second leader may be left to confirm a lost connection.
 	index := slices.IndexFunc(s.voters, func(n *node) bool { return n.Health != Live || s.needsStarvedFollower && s.isDisconnectedFrom(n.Node) })
 	switch {
-	case index >= 0 && !s.busy && s.leader == from && from.leadsHotShard(s) && (from.hasCPUDemand(maxDrainingUtilization) || s.awaitsStarvedFollower()):
+	case index >= 0 && !s.busy && s.needsStarvedFollower && from.isStarved(),
+		index >= 0 && !s.busy && s.leader == from && from.leadsHotShard(s) && (from.hasCPUDemand(maxDrainingUtilization) || s.awaitsStarvedFollower()):
 		return s.voters[index]
 	case s.canMove(from):
 		return from
@@ -251,12 +261,12 @@ func (s *shard) findLeavingVoter(from *node) *node {
 	return nil
 }
 
-// needsUrgentMoves compares the demand of the shards that n leads with what they serve. The node's
-// capacity would mislead: it is a peak, and it counts followers' work that other leaders limit.
+// needsUrgentMoves compares the demand of the shards that n limits, as their leader or a starved follower, with what they
+// serve. The node's capacity would mislead: it is a peak, and it counts followers' work that other leaders limit.
 func (n *node) needsUrgentMoves() bool {
 	var servedCost, demandedCost float64
 	for _, s := range n.shards {
-		if s.Leader == n.getID() {
+		if s.Leader == n.getID() || s.needsStarvedFollower && n.isStarved() {
 			servedCost, demandedCost = servedCost+signals.GetLeaderCost(s.Load), demandedCost+s.leaderWork[requestCost]
 		}
 	}

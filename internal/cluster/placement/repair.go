@@ -97,10 +97,10 @@ func (p *planner) findCancelReason(s *shard) Reason {
 	return ""
 }
 
-// hasStarvedTarget reports whether move is overdue at a node that has become starved, and a healthy one could take the replica.
+// hasStarvedTarget reports whether move is overdue at a node that has been starved for shortRecoveryTimeout, and a healthy one could take the replica.
 func (p *planner) hasStarvedTarget(s *shard, move Action) bool {
 	to := p.findNode(move.To)
-	if !s.hasOverdueMove || s.FindReplicaOnNode(move.To).GetRole() != pb.Replica_ROLE_LEARNER || !to.isStarved() {
+	if !s.hasOverdueMove || s.FindReplicaOnNode(move.To).GetRole() != pb.Replica_ROLE_LEARNER || to.starvedDuration < shortRecoveryTimeout {
 		return false
 	}
 	other := p.getRepairTargets().findEquivalent(s, to)

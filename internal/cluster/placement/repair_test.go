@@ -157,3 +157,17 @@ func TestOverdueRepairLeavesAStarvedTargetOnlyForAHealthyOne(t *testing.T) {
 		require.Greater(t, m.now, m.Shards[0].getOverdueDuration())
 	}
 }
+
+func TestOverdueRepairOutlastsShortStarvationOfItsTarget(t *testing.T) {
+	m := newDegradedModel(5, 30_000)
+	m.beginRepair(t)
+	for m.now < 2*time.Minute {
+		for _, n := range m.Nodes {
+			n.Load.CoreCount, n.Load.AvailableCoreCount = 4, 3
+			if n.Id == m.Shards[0].Replicas[3].NodeId && m.now%(12*time.Second) < 4*time.Second {
+				n.Load.AvailableCoreCount = 1
+			}
+		}
+		require.Empty(t, m.decide(), m.now)
+	}
+}

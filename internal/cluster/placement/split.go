@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -25,15 +25,19 @@ const (
 	soleShardShare = 0.8
 )
 
-// canSplit holds during a move for balance or repair, or of a starved follower, which the leader then cancels.
+// canSplit holds during a move for balance or repair, which the leader then cancels. A large shard's move off a starved
+// node yields too. A small shard that needs a starved follower finishes any move, since its children would need that as well.
 func (s *shard) canSplit() bool {
-	isStarvedFollower := func(id ids.NodeID) bool {
-		return id != s.Leader && slices.ContainsFunc(s.leavingVoters, func(n *node) bool { return n.getID() == id && n.isStarved() })
+	isLarge := s.Load.GetDiskBytes() >= childBytes
+	yieldsToSplit := func(action Action) bool {
+		if !isLarge && s.needsStarvedFollower {
+			return false
+		}
+		leavesStarvedNode := slices.ContainsFunc(s.leavingVoters, func(n *node) bool { return n.getID() == action.From && n.isStarved() })
+		return action.Reason == ReasonBalance || s.isRepair(action) || leavesStarvedNode && (isLarge || action.From != s.Leader)
 	}
 	return s.maySplit && s.leader != nil && !s.isSplitting() && !s.hasNewAction &&
-		!slices.ContainsFunc(s.running, func(action Action) bool {
-			return action.Reason != ReasonBalance && !s.isRepair(action) && !isStarvedFollower(action.From)
-		})
+		!slices.ContainsFunc(s.running, func(action Action) bool { return !yieldsToSplit(action) })
 }
 
 func (s *shard) isSplitting() bool { return s.Splitting || s.hasInFlight(SplitShard) }
@@ -99,6 +103,32 @@ func (r *reliefRound) splitHotShards(from *node) {
 	}
 }
 
+// splitLeavingShards covers the large shards that are still led by the starved node n, although its projected work lacks them.
+// Their backlog would grow throughout the copy, whereas each child adds capacity as it leaves.
+func (r *reliefRound) splitLeavingShards(n *node) {
+	for _, s := range n.shards {
+		ratio, byteCount := signals.GetDemandRatio(s.Load), s.Load.GetDiskBytes()
+		if s.Leader == n.getID() && slices.Contains(s.leavingVoters, n) && ratio >= minSurgeDemandRatio && !r.isQuietOnStarvedNode(s, n) && s.canSplit() {
+			r.startSplit(s, choosePartCount(min(ratio, maxSplitDemandRatio)*n.getCPUShare(), byteCount, s.getMinPartCount(), len(r.candidates)), ReasonCPU)
+		}
+	}
+}
+
+// splitBeforeMove splits s, and reports so, if it is too large to leave its starved follower whole. The
+// commits would wait for that follower throughout the copy, and a later split would copy everything again.
+func (r *reliefRound) splitBeforeMove(s *shard, from *node) bool {
+	if !from.isStarved() || s.leader == from || from.overload.resource != pb.Resource_RESOURCE_CPU || len(s.running) > 0 || !s.canSplit() {
+		return false
+	}
+	healthyCapacity := max(from.overload.capacity, from.work[requestCost]/maxSplitDemandRatio) / from.getCPUShare()
+	utilization, byteCount := s.leaderWork[requestCost]/healthyCapacity, s.Load.GetDiskBytes()
+	if utilization < childUtilization || byteCount <= maxMovedBytes {
+		return false
+	}
+	r.startSplit(s, choosePartCount(utilization, byteCount, s.getMinPartCount(), len(r.candidates)), ReasonCPU)
+	return true
+}
+
 // isSheddingChild reports whether s, the child of a recent split, is being taken off n.
 func (n *node) isSheddingChild(s *shard) bool {
 	return s.isNewChild && slices.ContainsFunc(s.inFlight, func(action Action) bool { return action.From == n.getID() && action.Reason != ReasonBalance })
@@ -117,7 +147,7 @@ func (s *shard) getMinPartCount() int {
 // choosePartCount returns a multiple of the number of voters, so that they lead
 // equal shares at once. Each child costs batching, so there are at most two for each spare node.
 func choosePartCount(utilization float64, byteCount uint64, voterCount, spareCount int) int {
-	partCount := min(max(utilization/childUtilization, float64(byteCount/childBytes)), float64(voterCount+2*spareCount))
+	partCount := min(max(utilization/childUtilization, float64(byteCount)/childBytes), float64(voterCount+2*spareCount))
 	return voterCount * min(int(math.Ceil(partCount/float64(voterCount))), pb.MaxSplitChildren/voterCount)
 }
 
