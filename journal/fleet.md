@@ -278,3 +278,7 @@ At 502bc85e, **it does not.** [Where the time goes](where-the-time-goes.md#at-50
 - **Only one of the three runs with a competing process took place.** The certificate did not name the machines of the other two fleets, which was our mistake. A second attempt on them is void, because its preload ended late.
 - The surge at dfe8f7e1, on the machines of that one run, failed 614,268 of the sale's requests in the 13 drivers that have a result; two others never began. 502bc85e had failed none in its surge there. That is a weak comparison: its leader served the sale unsplit, and so died only after 62 s.
 - 300,000/s failed 1,869,644 requests, against 977,721 at 6233b488 on other machines. Half of the first moves had ended after 10 s, against 9, but the last after 24 s, against 10. Its machines' counters were lost, so one run cannot tell a regression from the hosts. Copies that end in turn are the suspect.
+
+## A zone's repair, with and without yielding
+
+The questions: at full size, does a repair that no longer yields end sooner, and what does that do to other shards' p99? And which readings does a starved node have once its zone's peers are saturated too? Seven cores hold neither 16 survivors nor the tunnel's load. One fleet runs the builds alternately, so that they share their machines.

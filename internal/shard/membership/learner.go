@@ -29,8 +29,10 @@ type learnerTracker struct {
 	hasContact             bool
 	liveTime, progressTime time.Duration
 	snapshotBytes          uint64
-	snapshotCount          int
-	minLag                 ids.Index
+	// maxAttemptBytes is the maximum since the last time without a snapshot, so a challenger that keeps failing makes no progress.
+	maxAttemptBytes uint64
+	snapshotCount   int
+	minLag          ids.Index
 	// currentTime is zero until the learner has been current.
 	currentTime time.Duration
 }
@@ -66,7 +68,7 @@ func (t *learnerTracker) recordProgress(progress Progress, now time.Duration) {
 		t.liveTime = now
 	}
 	switch {
-	case progress.SnapshotBytes > t.snapshotBytes:
+	case progress.SnapshotBytes > t.snapshotBytes, progress.AttemptBytes > t.maxAttemptBytes:
 		if t.progressTime, t.minLag = now, math.MaxUint64; t.snapshotBytes == 0 {
 			t.snapshotCount++
 		}
@@ -74,5 +76,8 @@ func (t *learnerTracker) recordProgress(progress Progress, now time.Duration) {
 	case progress.IsCurrent, progress.HasResponded && progress.SnapshotBytes == 0 && progress.Lag < t.minLag:
 		t.progressTime, t.minLag = now, progress.Lag
 	}
-	t.snapshotBytes = progress.SnapshotBytes
+	if t.snapshotBytes = progress.SnapshotBytes; t.snapshotBytes == 0 {
+		t.maxAttemptBytes = 0
+	}
+	t.maxAttemptBytes = max(t.maxAttemptBytes, progress.AttemptBytes)
 }

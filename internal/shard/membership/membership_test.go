@@ -81,6 +81,19 @@ func TestMoveIsGivenUpOnlyWithoutProgress(t *testing.T) {
 	}
 }
 
+func TestChallengerOfStalledSourceCountsAsProgressUnlessItKeepsFailing(t *testing.T) {
+	const stalledBytes = 1 << 20
+	for attemptSeconds, expectedReason := range map[uint64]string{3600: "", 30: "the replica on node 4 made no progress for 2m0s"} {
+		f := startMove(t, 3)
+		var decision Decision
+		for second := uint64(0); second < 600 && decision.Change == nil; second++ {
+			f.progressByNode[4] = Progress{IsLive: true, SnapshotBytes: stalledBytes, AttemptBytes: stalledBytes + second%attemptSeconds}
+			decision = f.Decide(f.View, time.Duration(second)*time.Second)
+		}
+		require.Equal(t, expectedReason, decision.FailureReason)
+	}
+}
+
 func TestMoveWaitsWhileALargeSnapshotIsReread(t *testing.T) {
 	f := startMove(t, 3)
 	f.progressByNode[4] = Progress{IsLive: true, SnapshotBytes: 64 << 30, SnapshotTotalBytes: 64 << 30}

@@ -49,7 +49,9 @@ type Progress struct {
 	Lag ids.Index
 	// SnapshotBytes is what the member has received of a running snapshot's SnapshotTotalBytes.
 	SnapshotBytes, SnapshotTotalBytes uint64
-	CPUUtilization                    float64
+	// AttemptBytes also counts the attempts that are behind that snapshot, which may have stalled.
+	AttemptBytes   uint64
+	CPUUtilization float64
 	// AvailableCoreCount is that of the node's NodeLoad, or zero if it is unknown.
 	AvailableCoreCount float64
 }

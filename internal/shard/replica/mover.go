@@ -58,6 +58,9 @@ func (m *mover) getProgress(member *pb.Replica) membership.Progress {
 	recentCommit := cmp.Or(l.followers.recentTicks[currentLagTicks].commit, l.group.commit)
 	progress.IsBehind = state.isRecovering || !progress.IsCurrent && l.followers.getProgress(id).Match < recentCommit
 	progress.SnapshotBytes, progress.SnapshotTotalBytes = state.snapshot.getProgress()
+	for _, attempt := range state.snapshot.listAttempts(0) {
+		progress.AttemptBytes += attempt.ByteCount
+	}
 	return progress
 }
 
