@@ -21,16 +21,16 @@ const (
 func (s *scenario) limitCore(m *Machine) (undo func()) { return s.limitSharedCore(m, 1) }
 
 // limitSharedCore is limitCore for one of processCount processes that share the core equally.
-func (s *scenario) limitSharedCore(m *Machine, processCount time.Duration) (undo func()) {
+func (s *scenario) limitSharedCore(m *Machine, processCount int) (undo func()) {
 	var busyUntil time.Duration
 	filter := s.Network.Drop(func(packet *Packet) bool {
 		busyUntil = max(busyUntil, s.Elapsed())
 		if packet.To == m {
-			busyUntil += processCount * receiveCost * time.Duration(len(packet.Message.Forward.GetRequests()))
+			busyUntil += receiveCost * time.Duration(processCount*len(packet.Message.Forward.GetRequests()))
 		}
 		for _, response := range packet.Message.ForwardReply.GetResponses() {
 			if packet.From == m && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
-				busyUntil += processCount * serviceCost
+				busyUntil += serviceCost * time.Duration(processCount)
 			}
 		}
 		return false
