@@ -47,6 +47,7 @@ const (
 type audit struct {
 	t          *testing.T
 	cluster    *localcluster.Cluster
+	images     harness.DiskImages
 	kv         *client.Client
 	logs       *logWatcher
 	history    *history
@@ -73,9 +74,11 @@ func startAuditOfBinary(t *testing.T, binary string, nodeArguments ...string) *a
 	var err error
 	a.artifactDirectory, err = os.MkdirTemp("", "splitkv-faults-")
 	require.NoError(t, err)
-	a.cluster = harness.StartCluster(t, localcluster.Options{
+	options := localcluster.Options{
 		Binary: binary, NodeCount: nodeCount, Output: a.logs, NodeArguments: append(nodeArguments, "--cache-size", "64MiB"),
-	})
+	}
+	a.images = harness.CreateDiskImages(t, &options)
+	a.cluster = harness.StartCluster(t, options)
 	t.Cleanup(a.saveArtifacts)
 	a.kv = connect(t, a.cluster.Endpoints())
 	random := rand.NewChaCha8([32]byte{})

@@ -13,6 +13,7 @@
 //	go test ./test/faults -v -timeout 0 -run TestCutoverPause -pause-trials 20
 //	go test ./test/faults -v -timeout 0 -run TestEachFault/wipe -hits 50
 //	go test ./test/faults -v -timeout 0 -run TestTransactionHistory -txn-faults 40 -txn-disk-faults
+//	go test ./test/faults -v -timeout 0 -run ThroughMerges -txn-merge-duration 5m -power-loss
 //
 // A failed run keeps its node logs and the offending histories, and prints
 // their directory.

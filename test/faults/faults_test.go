@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -45,10 +46,16 @@ var singleFaults = []fault{
 	},
 }
 
+// With -power-loss, these faults discard unsynced writes.
+var (
+	rebootOfOneNode  = fault{name: "reboot", inject: (*audit).kill, heal: (*audit).reboot, evidence: oldDiskMessage}
+	rebootOfAllNodes = fault{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }, evidence: oldDiskMessage}
+)
+
 var allFaults = append([]fault{
-	{name: "reboot", inject: (*audit).kill, heal: (*audit).reboot, evidence: oldDiskMessage},
+	rebootOfOneNode,
 	{name: "kill-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(false) }},
-	{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }, evidence: oldDiskMessage},
+	rebootOfAllNodes,
 	{name: "wipe", inject: (*audit).kill, heal: (*audit).replaceDisk, losesData: true},
 	{name: "old-disk", prepare: (*audit).copyDisk, inject: (*audit).kill, heal: (*audit).restoreDisk,
 		losesData: true, evidence: oldDiskMessage},
@@ -71,8 +78,13 @@ func (a *audit) restart(index int) {
 	require.NoError(a.t, a.cluster.Restart(harness.NewContext(a.t), index))
 }
 
+// discardVolatileState makes the next start of a killed node that after a reboot.
+func (a *audit) discardVolatileState(index int) error {
+	return errors.Join(a.images.DiscardUnsyncedWrites(index), a.cluster.RemoveRollbackDetector(index))
+}
+
 func (a *audit) reboot(index int) {
-	require.NoError(a.t, a.cluster.RemoveRollbackDetector(index))
+	require.NoError(a.t, a.discardVolatileState(index))
 	a.restart(index)
 }
 
@@ -88,7 +100,7 @@ func (a *audit) killAll(int) { a.forEachNode(a.cluster.Kill) }
 
 func (a *audit) restartAll(isReboot bool) {
 	if isReboot {
-		a.forEachNode(a.cluster.RemoveRollbackDetector)
+		a.forEachNode(a.discardVolatileState)
 	}
 	a.forEachNode(func(index int) error { return a.cluster.Restart(harness.NewContext(a.t), index) })
 }

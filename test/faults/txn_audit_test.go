@@ -242,6 +242,7 @@ func (a *txnAudit) splitOrMerge() {
 }
 
 // TestTransactionHistoryThroughMerges is TestTransactionHistory while the boundaries among its keys keep changing.
+// With -power-loss, every second fault is a power loss.
 func TestTransactionHistoryThroughMerges(t *testing.T) {
 	if *txnMergeDuration == 0 {
 		t.Skip("it runs only with -txn-merge-duration")
@@ -258,7 +259,11 @@ func TestTransactionHistoryThroughMerges(t *testing.T) {
 		})
 	}
 	for index := 0; time.Now().Before(end) && !t.Failed(); index++ {
-		if f, target := chooseOne(allFaults...), rand.IntN(nodeCount); !f.losesData {
+		f, target := chooseOne(allFaults...), rand.IntN(nodeCount)
+		if a.images != nil && index%2 == 0 {
+			f = []fault{rebootOfAllNodes, rebootOfOneNode}[index/2%2]
+		}
+		if !f.losesData {
 			t.Logf("%v: %s of node%d", getTime(), f.name, target)
 			f.inject(a.audit, target)
 			time.Sleep(rand.N(2 * time.Second))
@@ -273,6 +278,7 @@ func TestTransactionHistoryThroughMerges(t *testing.T) {
 	}
 	operators.Wait()
 	a.checkHistory()
+	assert.Positive(t, a.history.getCount("merge"), "count of merges")
 }
 
 // TestTransactionHistoryAfterUpgrade requires a mixed cluster to reject a transaction whole.

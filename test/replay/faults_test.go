@@ -25,6 +25,12 @@ func (r *run) checkSteps(results ...error) {
 
 func (r *run) restartNode(index int) error { return r.cluster.Restart(harness.NewContext(r.t), index) }
 
+// cutPower kills the node, whose next start is then that after a reboot.
+func (r *run) cutPower(index int) error {
+	r.checkSteps(r.cluster.Kill(index), r.images.DiscardUnsyncedWrites(index))
+	return r.cluster.RemoveRollbackDetector(index)
+}
+
 func (r *run) injectFault() {
 	c, index := r.cluster, rand.IntN(nodeCount)
 	waitForDowntime := func() error {
@@ -81,9 +87,7 @@ func (r *run) swapDisk() error {
 	if err != nil {
 		return err
 	}
-	if r.images != nil {
-		defer func() { r.checkSteps(r.images[oldDiskIndex].runScript(`sync -f "$0"`)) }()
-	}
+	defer func() { r.checkSteps(r.images.SyncWrites(oldDiskIndex)) }()
 	if _, err := os.Stat(path + ".copy"); err != nil {
 		return exec.Command("cp", "-a", path, path+".copy").Run()
 	}

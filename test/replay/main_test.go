@@ -40,7 +40,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type run struct {
 	t            *testing.T
 	cluster      *localcluster.Cluster
-	images       []diskImage // nil without -power-loss
+	images       harness.DiskImages
 	clients      []*client.Client
 	unaryClients []pb.KVClient
 	start        time.Time
@@ -106,10 +106,7 @@ func TestRollingUpgrade(t *testing.T) {
 
 func startRun(t *testing.T, options localcluster.Options) *run {
 	options.NodeCount = nodeCount
-	var images []diskImage
-	if *losesUnsyncedWrites {
-		options.DataDirectory, images = createDiskImages(t)
-	}
+	images := harness.CreateDiskImages(t, &options)
 	r := &run{t: t, cluster: harness.StartCluster(t, options), images: images, start: time.Now(), replicaCount: 3, eventCounts: map[string]int{}}
 	for index, endpoint := range r.cluster.Endpoints() {
 		kv, err := client.New(harness.NewContext(t), client.Config{Endpoints: r.cluster.Endpoints()})

@@ -17,6 +17,7 @@ func TestMergeCycles(t *testing.T) {
 	skipIfDurationIsShort(t)
 	for name, arguments := range map[string][]string{"direct": nil, "gateways": {"--eager-relays", "--eager-follower-reads"}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := startRun(t, localcluster.Options{NodeArguments: append(arguments, "--memory-limit", "512MiB", "--scrub-interval", "2s")})
 			r.recordAndCheckWithMerges(r.injectFault)
 		})

@@ -22,6 +22,7 @@ func TestFaultsUnderOpenLoop(t *testing.T) {
 	skipIfDurationIsShort(t)
 	for name, arguments := range map[string][]string{"direct": nil, "gateways": {"--eager-relays"}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := startRun(t, localcluster.Options{NodeArguments: append(arguments, "--eager-follower-reads", "--memory-limit", "512MiB")})
 			r.extraSteps = []func(){r.sendOpenLoop}
 			r.recordAndCheck(r.injectFault)

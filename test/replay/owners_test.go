@@ -29,6 +29,7 @@ func TestSoleOwners(t *testing.T) {
 	skipIfDurationIsShort(t)
 	for name, arguments := range map[string][]string{"direct": nil, "gateways": {"--eager-relays", "--eager-follower-reads"}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := startRun(t, localcluster.Options{NodeArguments: append(arguments, "--memory-limit", "512MiB")})
 			archive := r.cluster.NodeDirectory(0) + ".archive"
 			harness.RunOn(t, r.cluster, "archive", "start", archive).RequireSuccess(t)
