@@ -100,3 +100,5 @@ With the last build, a leader or a gateway that lost 40% of its packets took at 
 With that, 18 further trials took at most 1.0 s with a capped gateway, 1.5 s with a lossy leader, 2.0 s with a lossy gateway, and 1.4 s in five of six with a capped leader.
 
 **What remains.** The sixth took 4.2 s, after its cap had ended. Two connections of that node stayed at 41 and 67 kbit/s with a gain of 1, and drained 100 and 300 KB at that rate. The check missed them: behind a backlog the delivery rate is the paced one, one was still retransmitting, and a blocked writer makes no check. Not tried: restarting BBR from the transport's timer whenever a backlog exceeds a second at a rate below 1 Mbit/s. CUBIC has no such state.
+
+**A test.** `TestKnownBugConnectionStaysSlowAfterBandwidthCap` puts eight connections of the transport behind one policer of 1 Mbit/s for 4 s, in a network namespace. Their backlogs arrived 0.7 to 2.9 s after its end in six runs with BBR, and within 0.43 s in four with CUBIC. One connection alone seldom showed it, and never without bulk traffic first, because BBR lowers its pacing rate only after its start-up.
