@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"testing"
@@ -25,6 +26,9 @@ import (
 
 // maxRestoreError is the promised distance between the time of a restore and the state that it gives.
 const maxRestoreError = time.Second
+
+// memoryDirectory has the temporary store of each replay, whose syncs would otherwise wait for a disk that other tests use.
+const memoryDirectory = "/dev/shm"
 
 // archivedCluster is a cluster whose nodes share one store.
 type archivedCluster struct {
@@ -89,8 +93,11 @@ func (c *archivedCluster) waitUntilArchived() ids.Timestamp {
 
 // restoreAt takes zero for the latest time.
 func (c *archivedCluster) restoreAt(at ids.Timestamp, span keys.Range) (*Backup, error) {
-	ctx := c.t.Context()
-	state, err := pointintime.Replay(ctx, &archive.Archive{Store: c.store, ClusterID: clusterID}, pointintime.Options{Time: at, Ranges: keys.RangeSet{span}})
+	ctx, options := c.t.Context(), pointintime.Options{Time: at, Ranges: keys.RangeSet{span}}
+	if _, err := os.Stat(memoryDirectory); err == nil {
+		options.SpoolDirectory = memoryDirectory
+	}
+	state, err := pointintime.Replay(ctx, &archive.Archive{Store: c.store, ClusterID: clusterID}, options)
 	if err != nil {
 		return nil, err
 	}

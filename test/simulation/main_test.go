@@ -11,6 +11,7 @@ import (
 func TestMain(m *testing.M) {
 	if runtime.GOMAXPROCS(0) <= 4 {
 		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(5 << 30) // The tests of large values would otherwise take 11 GB.
 	}
 	m.Run()
 }

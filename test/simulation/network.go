@@ -138,8 +138,12 @@ func (n *Network) send(from *incarnation, to ids.NodeID, message *peerpb.Message
 	}
 	data, err := message.MarshalVT()
 	c.requireNoError(err, "encode message")
-	if message.Snapshot.GetChunk() == nil { // Pebble's manifest holds real times
+	switch {
+	case message.Snapshot.GetChunk() != nil: // Pebble's manifest holds real times
+	case unorderedTableName.Match(data): // ReplaceAll would copy every message.
 		c.Trace(unorderedTableName.ReplaceAll(data, nil))
+	default:
+		c.Trace(data)
 	}
 	packet := &Packet{From: from.machine, To: target, fromID: from.machine.ID, toID: to, data: data}
 	packet.Message = n.decodePacket(packet)

@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"path"
@@ -80,15 +81,19 @@ func (d *Disk) CorruptByte(name string, offset int64) error {
 	})
 }
 
-func splitPath(name string) []string {
-	return strings.FieldsFunc(path.Clean("/"+name), func(r rune) bool { return r == '/' })
+// splitPath returns the elements of name, with an empty one for the root.
+func splitPath(name string) iter.Seq[string] {
+	if !path.IsAbs(name) {
+		name = "/" + name
+	}
+	return strings.SplitSeq(path.Clean(name)[1:], "/")
 }
 
 func (d *Disk) findInode(name string) *inode {
 	n := d.root
-	for _, element := range splitPath(name) {
-		if n = n.entries[element]; n == nil {
-			break
+	for element := range splitPath(name) {
+		if element != "" && n != nil {
+			n = n.entries[element]
 		}
 	}
 	return n
@@ -248,7 +253,7 @@ func (d *Disk) MkdirAll(name string, _ fs.FileMode) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	prefix := "/"
-	for _, element := range splitPath(name) {
+	for element := range splitPath(name) {
 		if prefix = path.Join(prefix, element); d.findInode(prefix) != nil {
 			continue
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,8 @@ import (
 
 // sectorBytes is the unit that a disk writes atomically.
 const sectorBytes = 512
+
+var zeroSector [sectorBytes]byte
 
 // inode is a file or a directory, with both its cached and its durable state.
 type inode struct {
@@ -51,15 +54,12 @@ func (n *inode) changeEntries(change directoryChange) {
 
 func (n *inode) readAt(buffer []byte, offset int64) (byteCount int) {
 	buffer = buffer[:max(min(int64(len(buffer)), n.size-offset), 0)]
-	clear(buffer)
 	for byteCount < len(buffer) {
 		position := offset + int64(byteCount)
-		if data := n.sectors[position/sectorBytes].cached; data != nil {
-			copy(buffer[byteCount:], data[position%sectorBytes:])
-		}
-		byteCount += int(sectorBytes - position%sectorBytes)
+		data := cmp.Or(n.sectors[position/sectorBytes].cached, &zeroSector)
+		byteCount += copy(buffer[byteCount:], data[position%sectorBytes:])
 	}
-	return len(buffer)
+	return byteCount
 }
 
 func (n *inode) writeAt(data []byte, offset int64) {
