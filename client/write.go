@@ -13,8 +13,7 @@ import (
 type Result struct {
 	// Version is the new version of every record written, or 0 if there is none.
 	Version uint64
-	// Counters holds the exact new value of each increment, in order. It ends before
-	// the first one whose value is withheld, so check its length; see OpIncrement.
+	// Counters holds the new value of each increment, in order.
 	Counters []int64
 	// Records holds the record of each OpGet, in order, with Version 0 if it is absent.
 	Records []Record
@@ -100,12 +99,8 @@ func OpDelete(key string, options ...Option) Op {
 
 // OpIncrement is the transactional form of Client.Increment.
 //
-// In a transaction across partitions, an increment with WithMin or WithMax runs beside
-// other such increments while its key is contended. The bounds hold, but it has no exact
-// value then. Result.Counters ends before it, and its record may get a higher version than
-// Result.Version. For a value every time, make it the first operation of each transaction
-// that changes the key, or add an OpGet of the key, which is slower. The value of any
-// other increment is never withheld, so put a hot one after those.
+// Give a hot counter a bound, with WithMin or WithMax. A transaction across partitions then
+// takes no lock on it, so it serves thousands a second. That holds for one partition of each transaction.
 func OpIncrement(key string, delta int64, options ...Option) Op {
 	return Op{kind: pb.Mutation_KIND_INCREMENT, key: key, delta: delta, options: options}
 }

@@ -30,4 +30,6 @@ A partition keeps 2 MiB of events and intents, so that one entry can report them
 
 **Real processes.** Six nodes ran 250 checkouts a second on 20 watched sections, and 8 on a watched counter, while the home of some lost its majority for 16 s. Once each, on a shared machine: before, 719 checkouts of the healthy home failed. After, none did, and the slowest took 149 ms. The watch had each stored seat once, and the counter's events rose by one.
 
+**Since then,** a hot counter [takes no reservation](home-of-a-counter.md), so the renumbering of its events is gone. No write passes a reservation that is left from cluster version 3.
+
 **Cost.** A watched transaction runs twice if its commit comes over 1 s after its prepare. A postponed event is logged three times.

@@ -32,3 +32,11 @@ The counter still paused for 12 s, which it did not in v0.5.0. A second model sh
 **Tests.** `TestUncontendedCounterOutlastsUnavailableHome`, `TestCommitAfterItsDeadlineGetsNewCounterValue`, `TestReadWaitsForCommitThatLaterIncrementHasPassed` and `TestCommitThatHasMissedItsDeadlineNeverApplies`.
 
 **Cost.** A transaction with an exact reservation runs twice if its commit comes over 1 s after its prepare. The value of such a slow commit is exact only with a majority of correct clocks in both shards; before, the margin was 2 s. A leader that is frozen together with its clocks, while a second voter is down, can therefore return an inexact value after 1.5 s, and could after 12 s before. Confirming the time for each such commit would close that, at one more round trip for most checkouts. It was not built.
+
+## Counters no longer need a deadline
+
+A third model removed exact reservations: [the counter's partition decides](home-of-a-counter.md), so no other shard holds a lock on it. The commit deadline remains for [watched partitions](bug-hang-65-postponed-events.md).
+
+A restarted transaction had no deadline, although one failover is enough to restart it. It now gets a new one. Only a second late commit, of an attempt that began after the first, turns its coordinator's deadlines off. A write behind such a transaction, whose home then failed, waited over 12 s, and now waits under 2 s (`TestRestartedTransactionHasCommitDeadline`). On links that are always slow, the first transaction of each 10 s now runs three times, not twice.
+
+**What remains.** While commits keep taking over 1 s, they need longer deadlines or none, and a watched partition waits for those (`TestKnownBugHomeOfSlowCommitsHoldsWatchedPartition`). A write can pass an intent only once that can no longer commit after it. So a wait of 2 s and a commit of over 1.5 s exclude each other, unless the watch may contradict the serial order.

@@ -1,4 +1,4 @@
-# LOAD-57: a hot bounded increment before an unbounded one takes about 210 checkouts a second (open)
+# LOAD-57: a hot bounded increment before an unbounded one took about 210 checkouts a second (open for two hot partitions)
 
 **Found by** a model's review of [LOSS-81](bug-loss-81-withheld-counters.md)'s fix, of which it is a cost. A second model weighed the options below, and built none.
 
@@ -12,4 +12,6 @@
 | Overlap exact values | A value counts the earlier attempts, so each would have to wait for the decision of the one before. That saves one of three commits |
 | Decide in the counter's partition, and let the home prepare | This would give exact values at thousands a second. But the result would be stored there, so the idempotency key and the write ID need a second lookup in the home, for repeats across the upgrade and for a key that is reused with another request. Backups, the archive, recovery reports and restores all find a decision by the home. It is the fix that is left to try |
 
-**Test.** `TestKnownBugBoundedIncrementBeforeUnboundedOneRunsAlone`.
+**Fix.** A third model built the last option, without moving the result: [the counter's partition decides](home-of-a-counter.md). That order of increments went from 577 to all 3,000 offered checkouts a second (`TestHotCounterIsFastAndExactBesideOtherCounters`).
+
+**What remains.** A transaction has one home, so a second hot partition is locked: 552 checkouts a second on tmpfs. Both counters' values must follow one order, which two logs cannot give without a lock. The alternatives are v0.5.0's wrong values, or a short list that makes its programs panic. `TestKnownBugSecondHotCounterRunsAlone` shows it.

@@ -13,3 +13,5 @@
 **Limit.** A call without an idempotency key counts as another transaction once it takes a new write ID, as after a lock has refused it.
 
 **Test.** `TestRetriesOfOneTransactionDoNotContendItsCounter`, which fails without the fix.
+
+**Replaced.** Counters are [no longer contended or withheld](home-of-a-counter.md), so an attempt's ID is random again. The test stays.

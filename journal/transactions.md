@@ -37,7 +37,7 @@ captured intent. Each node saves that union, and merges the intents into its sca
 transaction that committed after the snapshot may depend, through another partition, on a write that the snapshot lacks.
 
 **A reserved increment returns the stored value plus all reservations.** The stored value alone would omit the caller's own
-previous transaction, whose release may be late. For the same reason, a conflict is answered only after its reservations are released. [Such values are now withheld](bug-loss-81-withheld-counters.md).
+previous transaction, whose release may be late. For the same reason, a conflict is answered only after its reservations are released. [The counter's partition is now the home](home-of-a-counter.md), and needs no reservation.
 
 ## What failed
 

@@ -126,18 +126,15 @@ func (c *txnChecker) checkWrites(putsByValue map[string][]keyVersion) {
 	}
 }
 
-// checkExactCounters covers every value that a result holds. Only a transaction across partitions may withhold one, and none that it also gets.
+// checkExactCounters requires a value for each increment, which its record had at the call's version.
 func (c *txnChecker) checkExactCounters(index int) {
 	call := c.calls[index]
-	for position, increment := range call.listMutations(pb.Mutation_KIND_INCREMENT) {
-		hasGet := slices.ContainsFunc(call.response.Records, func(r *pb.Record) bool { return bytes.Equal(r.Key, increment.Key) })
-		if position < len(call.response.Counters) {
-			value := strconv.AppendInt(nil, call.response.Counters[position], 10)
-			c.checkValue(call, &pb.Record{Key: increment.Key, Version: call.response.Version, Value: value})
-			c.writers[keyVersion{string(increment.Key), call.response.Version}] = index
-		} else {
-			c.checkCondition(!hasGet && call.request.NeedsCoordinator(), "%v withholds the value of %q", call, increment.Key)
-		}
+	increments := call.listMutations(pb.Mutation_KIND_INCREMENT)
+	c.checkCondition(len(call.response.Counters) == len(increments), "%v has %d increments", call, len(increments))
+	for position, counter := range call.response.Counters[:min(len(call.response.Counters), len(increments))] {
+		key := increments[position].Key
+		c.checkValue(call, &pb.Record{Key: key, Version: call.response.Version, Value: strconv.AppendInt(nil, counter, 10)})
+		c.writers[keyVersion{string(key), call.response.Version}] = index
 	}
 }
 

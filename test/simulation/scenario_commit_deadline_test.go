@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // isolateHome drops the Raft messages of the home's shard.
@@ -20,21 +22,21 @@ func newLaterAdmission(limit int64) *pb.Request {
 	return addOperations(newCheckout("buyer", leftSeat), newBoundedIncrement(rightPartition, limit))
 }
 
-// The first checkout has an exact reservation when its home loses its majority.
+// The first checkout is unfinished when the shard of its order loses its majority.
 func TestUncontendedCounterOutlastsUnavailableHome(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
 		const limit = 10
 		_, resume := s.prepareTxn(newAdmission(0, limit))
 		isolated := s.isolateHome()
 		checkout := s.sendTxn(s.other, newLaterAdmission(limit))
-		s.Empty(s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, checkout).Counters)
-		s.Less(checkout.getLatency(), maxLockDelay)
+		s.Equal([]int64{1, 1, 1}, s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, checkout).Counters)
+		s.Less(checkout.getLatency(), 100*time.Millisecond)
 		isolated.Release()
 		resume()
 	})
 }
 
-// The caller repeats its checkout while the home is unavailable, so the later attempts meet the reservation of the first.
+// The caller repeats its checkout while the shard of its order is unavailable.
 func TestRetriesOfOneTransactionDoNotContendItsCounter(t *testing.T) {
 	runTxnScenarios(t, nameVariants("write ID", "idempotency key"), func(s txnScenario, identity string) {
 		request := newAdmission(0, 10)
@@ -57,36 +59,65 @@ func TestRetriesOfOneTransactionDoNotContendItsCounter(t *testing.T) {
 	})
 }
 
-// The home cannot be told to abort the first attempt. Its commit follows the second checkout, so its value of 1 would be wrong.
-func TestCommitAfterItsDeadlineGetsNewCounterValue(t *testing.T) {
+// The home cannot be told to abort the first attempt, which a write to the watched partition passes. Its commit would follow that write.
+func TestCommitAfterItsDeadlineStartsAgain(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
-		const limit = 10
+		watcher, later := s.watchLeftPartition(), FormatTxnKey(homePartition, "later")
 		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
-		first, resume := s.prepareTxn(addOperations(newAdmission(0, limit), newCheck(pb.Condition_KIND_PRESENT, FormatTxnKey(homePartition, "later"))))
-		held := s.Network.Hold(matchResolution(pb.TxnResolution_KIND_DECIDE).matchPacket)
-		s.executeTxn(newLaterAdmission(limit))
-		s.executeTxn(newCheckout("buyer", FormatTxnKey(homePartition, "later")))
+		first, resume := s.prepareTxn(addOperations(newCheckout("first", homeSeat, leftSeat), newCheck(pb.Condition_KIND_PRESENT, later)))
+		held := s.Network.Hold(func(p *Packet) bool {
+			return matchResolution(pb.TxnResolution_KIND_DECIDE).matchPacket(p) || matchResolution(pb.TxnResolution_KIND_QUERY).matchPacket(p)
+		})
+		s.executeTxn(newCheckout("second", neighborSeat))
+		s.executeTxn(newCheckout("second", later))
 		resume()
-		counters := s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first).Counters
-		s.True(len(counters) == 0 || counters[0] == 2, "%v", counters)
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first)
 		held.Release()
+		s.Less(s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, neighborSeat), s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, leftSeat))
 	})
 }
 
-// The home's leader still serves reads, but cannot commit the first checkout, which has the value 1 and so precedes the second.
-func TestReadWaitsForCommitThatLaterIncrementHasPassed(t *testing.T) {
+// The home's leader still serves reads, but cannot commit the first checkout, which the watch reports before the second.
+func TestReadWaitsForCommitThatLaterWriteHasPassed(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
-		const limit = 10
-		homeID, admission := s.FindRoute(homeSeat).Shard.Id, newAdmission(0, limit)
-		first, resume := s.prepareTxn(admission)
+		s.watchLeftPartition()
+		first, resume := s.prepareTxn(newCheckout("first", homeSeat, leftSeat))
 		s.RunFor(900 * time.Millisecond)
-		held := s.Network.Hold(matchShards(homeID).ofType(raftpb.MsgApp))
+		held := s.Network.Hold(matchShards(s.FindRoute(homeSeat).Shard.Id).ofType(raftpb.MsgApp))
 		resume()
-		s.executeTxn(newLaterAdmission(limit))
-		read := s.sendTxn(s.other, NewGet(string(admission.FirstKey())))
+		s.executeTxn(newCheckout("second", neighborSeat))
+		read := s.sendTxn(s.other, NewGet(homeSeat))
 		s.RunFor(20 * time.Millisecond)
 		held.Release()
-		s.EqualValues(1, s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first).Counters[0])
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first)
 		s.NotZero(s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, read).Records[0].Version)
 	})
+}
+
+// measureWaitBehindLateCheckout delays the first lateCount commits of a checkout past their deadlines. Its home then loses its
+// majority before the next one. The result is the latency of a write to the watched partition in which the checkout has a lock.
+func (s txnScenario) measureWaitBehindLateCheckout(lateCount int) time.Duration {
+	s.watchLeftPartition()
+	_, resume := s.prepareTxn(newCheckout("first", homeSeat, leftSeat))
+	for range lateCount {
+		s.RunFor(1100 * time.Millisecond)
+		resume = s.suspendTask(s.follower, "txn.commit.before", resume)
+	}
+	isolated, startTime := s.isolateHome(), s.Elapsed()
+	for s.waitForResponse(&s.sendTxn(s.other, newCheckout("second", neighborSeat)).Operation).Outcome != pb.Outcome_OUTCOME_APPLIED {
+		s.Less(s.Elapsed()-startTime, time.Minute)
+	}
+	isolated.Release()
+	resume()
+	return s.Elapsed() - startTime
+}
+
+func TestRestartedTransactionHasCommitDeadline(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) { s.Less(s.measureWaitBehindLateCheckout(1), maxLockDelay) })
+}
+
+func TestKnownBugHomeOfSlowCommitsHoldsWatchedPartition(t *testing.T) {
+	t.Parallel()
+	delay := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks})).measureWaitBehindLateCheckout(2)
+	knownbugs.ExpectFailure(t, "HANG-76", delay > maxLockDelay, fmt.Sprint("a write to another key of the watched partition took ", delay))
 }

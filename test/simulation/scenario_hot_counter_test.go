@@ -49,7 +49,7 @@ func (l *counterLoad) sendCheckouts(duration time.Duration) (meanLockDuration ti
 func TestWatchedCounterHoldsReservationsNoLonger(t *testing.T) {
 	t.Parallel()
 	measureLockDuration := func(isWatched bool) time.Duration {
-		load := newCounterLoad(newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks})), isWatched)
+		load := newCounterLoad(newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks, withReservations})), isWatched)
 		load.sendCheckouts(300 * time.Millisecond)
 		return load.sendCheckouts(700 * time.Millisecond)
 	}
@@ -62,7 +62,7 @@ func TestWatchedCounterHoldsReservationsNoLonger(t *testing.T) {
 func TestWatchedCounterRecoversFromPauseOfHomes(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 3, 4} {
-		load := newCounterLoad(newTxnScenario(newScenario(t, seed, []scenarioOption{withHomeShard, withUniformDisks})), true)
+		load := newCounterLoad(newTxnScenario(newScenario(t, seed, []scenarioOption{withHomeShard, withUniformDisks, withReservations})), true)
 		load.sendCheckouts(800 * time.Millisecond)
 		resume := load.other.Pause()
 		load.sendCheckouts(time.Second)

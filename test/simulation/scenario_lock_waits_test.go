@@ -12,14 +12,13 @@ import (
 // Each checkout holds its locks on the right partition until its prepare of the left one, which is lost, times out.
 func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 	counterKey := FormatTxnKey(rightPartition, "counter")
-	runTxnScenarios(t, map[string]*pb.Request{
+	runScenarios(t, map[string]*pb.Request{
 		"get": NewGet(counterKey), "put": NewPut(rightSeat, "second"),
 		"scan": {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
-	}, func(s txnScenario, request *pb.Request) {
+	}, func(base *scenario, request *pb.Request) {
+		s := newTxnScenario(base)
 		s.splitAt(8)
 		s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other)
-		// These make the counter contended, so that the later checkouts overlap.
-		s.runConcurrently(5, 100*time.Millisecond, func(index int) *pb.Request { return newAdmission(1000+index, 1000) })
 		lost := s.Network.Drop(func(p *Packet) bool { return p.To == s.other && txnSteps["prepare"].matchPacket(p) })
 		for index := range 100 {
 			s.After(time.Duration(index)*50*time.Millisecond, func() {
@@ -35,7 +34,7 @@ func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		s.follower.Kill()
 		lost.Release()
-	})
+	}, withHomeShard, withUniformDisks, withReservations)
 }
 
 func TestLockOfUnavailableHomeDelaysOnlyItsKeys(t *testing.T) {

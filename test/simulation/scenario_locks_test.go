@@ -147,7 +147,7 @@ func newAdmission(index int, limit int64) *pb.Request {
 }
 
 func TestBoundedCounterTakesConcurrentIncrementsUpToItsLimit(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
+	runCounterScenario(t, func(s txnScenario) {
 		s.Equal(250, s.runConcurrently(300, 100*time.Millisecond, func(index int) *pb.Request { return newAdmission(index, 250) }))
 	})
 }
@@ -166,7 +166,7 @@ func TestSequentialReservedIncrementsReturnExactValues(t *testing.T) {
 }
 
 func TestContinuousReservationsStarveNoRequest(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
+	runCounterScenario(t, func(s txnScenario) {
 		for index := range 1000 {
 			s.After(time.Duration(index)*time.Millisecond/2, func() { s.sendTxn(s.follower, newAdmission(index, 10_000)) })
 		}
@@ -182,7 +182,7 @@ func TestContinuousReservationsStarveNoRequest(t *testing.T) {
 }
 
 func TestOneCounterServesFiveThousandCheckoutsPerSecondOnSlowLinks(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
+	runCounterScenario(t, func(s txnScenario) {
 		for _, from := range s.Machines {
 			for _, to := range s.Machines {
 				s.Network.Congest(from, to, Congestion{Delay: time.Millisecond}) // a round trip of 3.1 ms on average

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,13 +11,12 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// stallCheckout leaves a checkout of leftSeat and of one ticket unreleased, with a dead coordinator and an unavailable home.
+// stallCheckout leaves a checkout of leftSeat unreleased, with a dead coordinator and an unavailable home.
 func (s txnScenario) stallCheckout(isCommitted bool) *Filter {
-	ticket := newBoundedIncrement(leftPartition, 100)
 	if isCommitted {
-		s.holdRelease(ticket)
+		s.holdRelease()
 	} else {
-		s.prepareTxn(addOperations(newCheckout("first", homeSeat, leftSeat), ticket))
+		s.prepareTxn(newCheckout("first", homeSeat, leftSeat))
 	}
 	s.follower.Kill()
 	s.follower.Start()
@@ -53,13 +53,13 @@ func TestWatchedPartitionServesWhileHomeIsUnavailable(t *testing.T) {
 		for _, request := range []*pb.Request{addOperations(newCheckout("third", rightSeat, hold), tickets), NewGet(hold)} {
 			later := s.sendTxn(s.other, request)
 			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, later)
-			s.Less(later.getLatency(), 600*time.Millisecond, "only the first increment waits for the home")
+			s.Less(later.getLatency(), 600*time.Millisecond, "only the first write waits for the home")
 		}
 
 		isolated.Release()
-		expected := []string{"KIND_PUT hold=held", "KIND_PUT b=second", "KIND_EXPIRE hold=held", "KIND_PUT counter=5", "KIND_PUT hold=third"}
+		expected := []string{"KIND_PUT hold=held", "KIND_PUT b=second", "KIND_EXPIRE hold=held", "KIND_PUT hold=third", "KIND_PUT counter=5"}
 		if v.isCommitted {
-			expected = []string{expected[0], "KIND_PUT counter=1", "KIND_PUT a=first", expected[1], expected[2], "KIND_PUT counter=6", expected[4]}
+			expected = slices.Insert(expected, 1, "KIND_PUT a=first")
 		}
 		s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, counter)
 		var reported []string

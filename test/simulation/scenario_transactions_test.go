@@ -36,6 +36,18 @@ func runTxnScenario(t *testing.T, script func(txnScenario)) {
 	runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withHomeShard, withUniformDisks)
 }
 
+// withReservations keeps the cluster at the version in which the first partition is always the home.
+func withReservations(o *Options) { o.InitialVersion = ids.ClusterVersion3 }
+
+// runCounterScenario runs script with reservations, and with the counter's partition as the home.
+func runCounterScenario(t *testing.T, script func(txnScenario)) {
+	t.Parallel()
+	t.Run("exact", func(t *testing.T) { runTxnScenario(t, script) })
+	t.Run("reserved", func(t *testing.T) {
+		runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withHomeShard, withUniformDisks, withReservations)
+	})
+}
+
 func runTxnScenarios[V any](t *testing.T, variants map[string]V, script func(txnScenario, V)) {
 	runScenarios(t, variants, func(s *scenario, variant V) { script(newTxnScenario(s), variant) }, withHomeShard, withUniformDisks)
 }
@@ -87,7 +99,13 @@ func newCheck(kind pb.Condition_Kind, key string) *pb.Request {
 	return &pb.Request{Txn: &pb.TxnRequest{Conditions: []*pb.Condition{{Kind: kind, Key: []byte(key)}}}}
 }
 
+// newFullCheckout has a counter without a bound, so the partition of homeSeat is its home.
 func newFullCheckout() *pb.Request {
+	return addOperations(newCheckout("first", homeSeat, leftSeat, rightSeat), NewIncrement(FormatTxnKey(rightPartition, "counter")))
+}
+
+// newCountedCheckout has its home in the right partition.
+func newCountedCheckout() *pb.Request {
 	return addOperations(newCheckout("first", homeSeat, leftSeat, rightSeat), newBoundedIncrement(rightPartition, 10))
 }
 
@@ -165,8 +183,7 @@ func TestTransactionSurvivesFaultAtEachStep(t *testing.T) {
 		},
 	} {
 		for stepName, step := range txnSteps {
-			variants[stepName+"/"+faultName] = func(s txnScenario) {
-				request := newFullCheckout()
+			script := func(s txnScenario, request *pb.Request) {
 				request.Txn.IdempotencyKey = []byte("order")
 				operation, held := s.holdStep(step, request)
 				injectFault(s)
@@ -177,6 +194,8 @@ func TestTransactionSurvivesFaultAtEachStep(t *testing.T) {
 				s.Equal(pb.Outcome_OUTCOME_APPLIED, retried.Outcome, "%v", retried)
 				operation.Finish(retried)
 			}
+			variants[stepName+"/"+faultName] = func(s txnScenario) { script(s, newFullCheckout()) }
+			variants[stepName+"/"+faultName+"/counter as home"] = func(s txnScenario) { script(s, newCountedCheckout()) }
 		}
 	}
 	runTxnScenarios(t, variants, func(s txnScenario, script func(txnScenario)) { script(s) })
@@ -265,7 +284,8 @@ func TestDecisionOutlastsUnreachableParticipant(t *testing.T) {
 }
 
 func TestRepeatedPrepareIsNotCommittedAgainInChild(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
+	runScenario(t, func(base *scenario) {
+		s := newTxnScenario(base)
 		var prepare *Packet
 		s.Network.Drop(func(p *Packet) bool {
 			if txnSteps["prepare"].matchPacket(p) {
@@ -279,7 +299,7 @@ func TestRepeatedPrepareIsNotCommittedAgainInChild(t *testing.T) {
 		s.WaitUntil("the prepare locks again", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
 		s.Equal(1, s.leader.Node().GetTxnStats().DecisionCount)
 		s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
-	})
+	}, withHomeShard, withUniformDisks, withReservations)
 }
 
 func TestPrepareAfterAbortDoesNotLockForever(t *testing.T) {
@@ -319,15 +339,21 @@ func TestReadAfterDeadlineSettlesUnknownTransaction(t *testing.T) {
 }
 
 func TestTwoCoordinatorsOfOneWriteCommitOnce(t *testing.T) {
-	runTxnScenarios(t, nameVariants("write ID", "idempotency key"), func(s txnScenario, identity string) {
-		// Both attempts can prepare only while the counter is contended.
+	t.Parallel()
+	for _, identity := range []string{"write ID", "idempotency key"} {
+		t.Run(identity, func(t *testing.T) { checkTwoCoordinatorsCommitOnce(t, identity) })
+	}
+}
+
+func checkTwoCoordinatorsCommitOnce(t *testing.T, identity string) {
+	runCounterScenario(t, func(s txnScenario) {
 		s.Equal(5, s.runConcurrently(5, 100*time.Millisecond, func(index int) *pb.Request { return newAdmission(index, 10) }))
 		request := addOperations(newCheckout("first", homeSeat), newBoundedIncrement(rightPartition, 10))
 		if request.Txn.IdempotencyKey = []byte("order"); identity == "write ID" {
 			request.Txn.IdempotencyKey, request.Txn.WriteId = nil, s.NewClient().NewWriteID(requestTimeout)
 		}
 		operation := s.TxnHistory.Begin(request)
-		// Without the exclusive lock of the second marker, both attempts can prepare.
+		// Without the exclusive lock of the second marker, both attempts can reserve the counter.
 		request.Txn.Mutations, operation.markerKeys = request.Txn.Mutations[:3], operation.markerKeys[:1]
 		var responses []*pb.Response
 		record := func(response *pb.Response) { responses = append(responses, response); operation.Finish(response) }

@@ -94,7 +94,7 @@ func TestWatchReportsTransactionBeforeLaterExpiry(t *testing.T) {
 
 // The second transaction's increment alone would give a value that the counter never had.
 func TestWatchReportsReservedIncrementsInCommitOrder(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
+	runCounterScenario(t, func(s txnScenario) {
 		watcher, larger := s.establishWatch(s.other, &pb.WatchRequest{}), newBoundedIncrement(leftPartition, 10)
 		larger.Txn.Mutations[0].Delta = 5
 		held := s.holdRelease(newBoundedIncrement(leftPartition, 10))
@@ -184,7 +184,7 @@ func TestWatchBeginsWithRecordsOfEarlierTransaction(t *testing.T) {
 
 // Each release must follow earlier ones, which come from other coordinators. At one commit for each, the locks would pile up.
 func TestWatchedCounterServesOverlappingTransactions(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
+	runCounterScenario(t, func(s txnScenario) {
 		const checkoutCount, interval = 600, 200 * time.Microsecond
 		watcher := s.establishWatch(s.other, &pb.WatchRequest{})
 		for index := range checkoutCount {

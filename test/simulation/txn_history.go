@@ -44,9 +44,7 @@ func (h *TxnHistory) Begin(request *pb.Request) *TxnOperation {
 		markerKey := fmt.Sprintf("%s%s%d", keys.Partition(mutation.Key), markerInfix, len(h.operations))
 		if mutation.Kind != pb.Mutation_KIND_GET && !slices.Contains(operation.markerKeys, markerKey) {
 			operation.markerKeys = append(operation.markerKeys, markerKey)
-			marker := NewIncrement(markerKey).Txn.Mutations[0]
-			marker.Min = new(int64(0)) // Without a bound, it would keep the earlier increments from being reserved.
-			request.Txn.Mutations = append(request.Txn.Mutations, marker)
+			request.Txn.Mutations = append(request.Txn.Mutations, NewIncrement(markerKey).Txn.Mutations[0])
 		}
 	}
 	h.operations = append(h.operations, operation)
@@ -79,10 +77,6 @@ func (o *TxnOperation) findVersion(records map[string]*pb.Record, source string)
 			o.history.cluster.Failf("%s holds a transaction %s times: %v", source, marker.Value, o)
 		}
 		markerVersion := marker.GetVersion()
-		// The reservations of the transaction's own aborted attempts can contend its marker, which then gets a later version.
-		if o.IsApplied() && markerVersion > o.Response.Version && o.isCounterWithheld(key) {
-			markerVersion = o.Response.Version
-		}
 		if index > 0 && markerVersion != version {
 			o.history.cluster.Failf("%s holds part of a transaction: %s has version %d, and %s has %d: %v",
 				source, o.markerKeys[index-1], version, key, marker.GetVersion(), o)
@@ -90,12 +84,6 @@ func (o *TxnOperation) findVersion(records map[string]*pb.Record, source string)
 		version = markerVersion
 	}
 	return version
-}
-
-// isCounterWithheld reports whether the response's counters end before the increment of key.
-func (o *TxnOperation) isCounterWithheld(key string) bool {
-	increments := slices.DeleteFunc(slices.Clone(o.Request.Txn.Mutations), func(m *pb.Mutation) bool { return m.Kind != pb.Mutation_KIND_INCREMENT })
-	return slices.IndexFunc(increments, func(m *pb.Mutation) bool { return string(m.Key) == key }) >= len(o.Response.Counters)
 }
 
 // waitUntilResolved requires that every lock and decision is reclaimed, although no request meets it.
@@ -122,7 +110,7 @@ func (h *TxnHistory) checkOperations(final map[string]*pb.Record) {
 		}
 	}
 	h.checkCounters(final, "the final state")
-	graph := newSerialGraph(c, effective, final)
+	graph := newSerialGraph(c, effective)
 	graph.addSnapshot("the final state", final, c.History.takeInstant(), c.History.takeInstant())
 	for _, backup := range c.backups {
 		h.checkCounters(backup.Records, "a backup")

@@ -7,10 +7,12 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
@@ -46,7 +48,7 @@ type keyState struct {
 
 // serialGraph has the dependencies of a history: from a write to its readers and to the key's next write, from a read to
 // the next write, and from a result to later calls. The history is strictly serializable only if there is no cycle.
-// Reserved increments commute, so counters have no edges. checkCounters covers them.
+// Reserved increments commute, so counters have no edges in a cluster that may have had those. checkCounters covers them.
 type serialGraph struct {
 	cluster *Cluster
 	nodes   []*serialNode
@@ -58,13 +60,13 @@ type serialGraph struct {
 
 var never = instant{math.MaxInt64, math.MaxInt64}
 
-func newSerialGraph(c *Cluster, operations []serialOperation, final map[string]*pb.Record) *serialGraph {
+func newSerialGraph(c *Cluster, operations []serialOperation) *serialGraph {
 	g := &serialGraph{cluster: c, states: map[string][]keyState{}, instants: map[int64]*serialNode{}}
 	slices.SortStableFunc(operations, func(a, b serialOperation) int { return cmp.Compare(a.version, b.version) })
 	nodes := make([]*serialNode, len(operations))
 	for index, o := range operations {
 		nodes[index] = g.addInterval(o, o.call, o.getEnd())
-		g.addWrites(nodes[index], o, final)
+		g.addWrites(nodes[index], o)
 	}
 	for index, o := range operations {
 		g.addReads(nodes[index], o)
@@ -106,9 +108,25 @@ func (g *serialGraph) appendState(key []byte, state keyState) {
 	g.states[string(key)] = append(states, state)
 }
 
-func (g *serialGraph) addWrites(node *serialNode, o serialOperation, final map[string]*pb.Record) {
+func (g *serialGraph) isUnordered(key []byte) bool {
+	return isCounter(key) && !cmp.Or(g.cluster.options.InitialVersion, ids.MaxClusterVersion).Allows(ids.FeatureExactCounters)
+}
+
+// addWrites also compares the operation's counters with the values that they have in the order of the versions.
+func (g *serialGraph) addWrites(node *serialNode, o serialOperation) {
+	var counters []int64
+	isOrdered := true
+	defer func() {
+		if o.IsApplied() && (len(counters) != len(o.Response.Counters) || isOrdered && !slices.Equal(counters, o.Response.Counters)) {
+			g.cluster.Failf("expected the counters %v in %v", counters, o)
+		}
+	}()
 	for _, mutation := range o.Request.Txn.GetMutations() {
-		if o.version == 0 || mutation.Kind == pb.Mutation_KIND_GET || isCounter(mutation.Key) {
+		if o.version == 0 || mutation.Kind == pb.Mutation_KIND_GET {
+			continue
+		}
+		if g.isUnordered(mutation.Key) {
+			counters, isOrdered = append(counters, 0), false
 			continue
 		}
 		states := g.getStates(mutation.Key)
@@ -116,8 +134,9 @@ func (g *serialGraph) addWrites(node *serialNode, o serialOperation, final map[s
 			g.cluster.Failf("%s got version %d twice: %v", mutation.Key, o.version, o)
 		}
 		state := keyState{writer: node, version: o.version, isPresent: mutation.Kind != pb.Mutation_KIND_DELETE, value: mutation.Value}
-		if isMarker(mutation.Key) { // findVersion has checked its version.
-			state.value, state.version = []byte("1"), final[string(mutation.Key)].GetVersion()
+		if mutation.Kind == pb.Mutation_KIND_INCREMENT {
+			counters = append(counters, parseCounter(&pb.Record{Value: states[len(states)-1].value})+mutation.Delta)
+			state.value = strconv.AppendInt(nil, counters[len(counters)-1], 10)
 		}
 		if g.appendState(mutation.Key, state); mutation.TtlMs > 0 {
 			expiry := g.addNode(fmt.Sprintf("the expiry of %s at version %d", mutation.Key, o.version))
@@ -190,7 +209,7 @@ func (g *serialGraph) addReads(node *serialNode, o serialOperation) {
 		records = g.appendAbsences(records, keys.Range{Start: scan.Start, End: scan.End}.Intersect(keys.Range{End: o.Response.NextStart}))
 	}
 	for _, record := range records {
-		if !isCounter(record.Key) {
+		if !g.isUnordered(record.Key) {
 			g.addRead(node, record.Key, matchRecord(record))
 		}
 	}
@@ -228,7 +247,7 @@ func (g *serialGraph) checkConflict(o serialOperation, current *pb.Record) {
 func (g *serialGraph) addSnapshot(description string, records map[string]*pb.Record, call, result instant) {
 	node := g.addInterval(description, call, result)
 	for _, key := range slices.Sorted(maps.Keys(records)) {
-		if isTxnKey([]byte(key)) && !isCounter([]byte(key)) {
+		if isTxnKey([]byte(key)) && !g.isUnordered([]byte(key)) {
 			g.getStates([]byte(key)) // A record that nobody wrote then matches no state.
 		}
 	}

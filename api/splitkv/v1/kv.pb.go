@@ -27,6 +27,8 @@ const (
 	TxnState_TXN_STATE_UNSPECIFIED TxnState = 0
 	TxnState_TXN_STATE_COMMITTED   TxnState = 1
 	TxnState_TXN_STATE_ABORTED     TxnState = 2
+	// The prepare cannot take its result_lock, because a result exists or none may be stored. Cluster version 4.
+	TxnState_TXN_STATE_RESULT_REFUSED TxnState = 3
 )
 
 // Enum value maps for TxnState.
@@ -35,11 +37,13 @@ var (
 		0: "TXN_STATE_UNSPECIFIED",
 		1: "TXN_STATE_COMMITTED",
 		2: "TXN_STATE_ABORTED",
+		3: "TXN_STATE_RESULT_REFUSED",
 	}
 	TxnState_value = map[string]int32{
-		"TXN_STATE_UNSPECIFIED": 0,
-		"TXN_STATE_COMMITTED":   1,
-		"TXN_STATE_ABORTED":     2,
+		"TXN_STATE_UNSPECIFIED":    0,
+		"TXN_STATE_COMMITTED":      1,
+		"TXN_STATE_ABORTED":        2,
+		"TXN_STATE_RESULT_REFUSED": 3,
 	}
 )
 
@@ -360,7 +364,7 @@ func (x TxnResolution_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnResolution_Kind.Descriptor instead.
 func (TxnResolution_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Failure_Reason int32
@@ -433,7 +437,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type LoadMarkRequest_Action int32
@@ -495,7 +499,7 @@ func (x LoadMarkRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadMarkRequest_Action.Descriptor instead.
 func (LoadMarkRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type RestoreStep_Action int32
@@ -588,7 +592,7 @@ func (x RestoreStep_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreStep_Action.Descriptor instead.
 func (RestoreStep_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Replica_Role int32
@@ -645,7 +649,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Record struct {
@@ -1775,11 +1779,10 @@ func (x *TxnRequest) GetPhase() *TxnPhase {
 // TxnAttempt is one run of two-phase commit. Only nodes send it, and the other Txn messages below.
 type TxnAttempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the transaction's idempotency key or write ID, which its attempts share. It is random without those, and in v0.5.0.
+	// 128 random bits.
 	IdHigh uint64 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
-	// Random.
-	IdLow uint64 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
-	// The partition of the transaction's first mutation, whose log decides the attempt.
+	IdLow  uint64 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	// The partition whose log decides the attempt: that of the first mutation or, from cluster version 4 on, of a bounded increment.
 	Home []byte `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
 	// When the first attempt began. An attempt waits for earlier transactions, and aborts later ones.
 	PriorityMicros int64 `protobuf:"fixed64,4,opt,name=priority_micros,json=priorityMicros,proto3" json:"priority_micros,omitempty"`
@@ -1861,8 +1864,10 @@ type TxnPhase struct {
 	Attempt *TxnAttempt            `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Answer at once if a key is locked.
 	NoWait bool `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	// This many of the part's first mutations take no reservation, because a later value must not be withheld.
-	ExactMutationCount uint32 `protobuf:"varint,211,opt,name=exact_mutation_count,json=exactMutationCount,proto3" json:"exact_mutation_count,omitempty"`
+	// No increment of the part takes a reservation. Cluster version 4.
+	NeedsExactCounters bool `protobuf:"varint,13,opt,name=needs_exact_counters,json=needsExactCounters,proto3" json:"needs_exact_counters,omitempty"`
+	// For the prepare of the first mutation's partition. Cluster version 4.
+	ResultLock *TxnResultLock `protobuf:"bytes,14,opt,name=result_lock,json=resultLock,proto3" json:"result_lock,omitempty"`
 	// The prepare may give the attempt a commit deadline. Cluster version 4.
 	AcceptsCommitDeadline bool `protobuf:"varint,11,opt,name=accepts_commit_deadline,json=acceptsCommitDeadline,proto3" json:"accepts_commit_deadline,omitempty"`
 	// The remaining fields are for a commit. These partitions hold writes of the attempt.
@@ -1880,8 +1885,6 @@ type TxnPhase struct {
 	RecordIndexes  []uint32 `protobuf:"varint,9,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
 	// If it failed: the number of the home's operations that precede the failed one.
 	PrecedingCount uint32 `protobuf:"varint,10,opt,name=preceding_count,json=precedingCount,proto3" json:"preceding_count,omitempty"`
-	// The number of the transaction's increments from the first reserved one on.
-	WithheldCounterCount uint32 `protobuf:"varint,210,opt,name=withheld_counter_count,json=withheldCounterCount,proto3" json:"withheld_counter_count,omitempty"`
 	// The earliest that a prepare returned, or zero. If that time may have passed, the home aborts the attempt.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,12,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1939,11 +1942,18 @@ func (x *TxnPhase) GetNoWait() bool {
 	return false
 }
 
-func (x *TxnPhase) GetExactMutationCount() uint32 {
+func (x *TxnPhase) GetNeedsExactCounters() bool {
 	if x != nil {
-		return x.ExactMutationCount
+		return x.NeedsExactCounters
 	}
-	return 0
+	return false
+}
+
+func (x *TxnPhase) GetResultLock() *TxnResultLock {
+	if x != nil {
+		return x.ResultLock
+	}
+	return nil
 }
 
 func (x *TxnPhase) GetAcceptsCommitDeadline() bool {
@@ -2009,18 +2019,128 @@ func (x *TxnPhase) GetPrecedingCount() uint32 {
 	return 0
 }
 
-func (x *TxnPhase) GetWithheldCounterCount() uint32 {
-	if x != nil {
-		return x.WithheldCounterCount
-	}
-	return 0
-}
-
 func (x *TxnPhase) GetCommitDeadlineMicros() int64 {
 	if x != nil {
 		return x.CommitDeadlineMicros
 	}
 	return 0
+}
+
+// TxnResultLock keeps other writes from storing a result under a transaction's write ID or idempotency key,
+// while another partition decides its attempt. The release of a commit stores the result. Cluster version 4.
+type TxnResultLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least one of these two is set.
+	WriteId        *WriteID `protobuf:"bytes,1,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	IdempotencyKey []byte   `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// With idempotency_key: the fingerprint to store.
+	Fingerprint   []byte `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResultLock) Reset() {
+	*x = TxnResultLock{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResultLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResultLock) ProtoMessage() {}
+
+func (x *TxnResultLock) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResultLock.ProtoReflect.Descriptor instead.
+func (*TxnResultLock) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TxnResultLock) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *TxnResultLock) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *TxnResultLock) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+// TxnResult has the fields of WriteResponse that a committed attempt returns beside its version.
+type TxnResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counters      []int64                `protobuf:"zigzag64,1,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	Records       []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResult) Reset() {
+	*x = TxnResult{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResult) ProtoMessage() {}
+
+func (x *TxnResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
+func (*TxnResult) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TxnResult) GetCounters() []int64 {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *TxnResult) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 // TxnParticipant names an attempt's locks in one partition.
@@ -2030,17 +2150,17 @@ type TxnParticipant struct {
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The keys with a reserved increment, in order.
 	CounterKeys [][]byte `protobuf:"bytes,2,rep,name=counter_keys,json=counterKeys,proto3" json:"counter_keys,omitempty"`
-	// A lock has a TTL that counts from the commit. Cluster version 4.
+	// A lock, or the result of an idempotency key, has a TTL that counts from the commit. Cluster version 4.
 	HasTtl bool `protobuf:"varint,3,opt,name=has_ttl,json=hasTtl,proto3" json:"has_ttl,omitempty"`
-	// Only in the response of a prepare: those of counter_keys whose values are exact. Cluster version 4.
-	ExactCounterKeys [][]byte `protobuf:"bytes,4,rep,name=exact_counter_keys,json=exactCounterKeys,proto3" json:"exact_counter_keys,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The intent has a TxnResultLock. Cluster version 4.
+	StoresResult  bool `protobuf:"varint,5,opt,name=stores_result,json=storesResult,proto3" json:"stores_result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnParticipant) Reset() {
 	*x = TxnParticipant{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2172,7 @@ func (x *TxnParticipant) String() string {
 func (*TxnParticipant) ProtoMessage() {}
 
 func (x *TxnParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2185,7 @@ func (x *TxnParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnParticipant.ProtoReflect.Descriptor instead.
 func (*TxnParticipant) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TxnParticipant) GetKey() []byte {
@@ -2089,11 +2209,11 @@ func (x *TxnParticipant) GetHasTtl() bool {
 	return false
 }
 
-func (x *TxnParticipant) GetExactCounterKeys() [][]byte {
+func (x *TxnParticipant) GetStoresResult() bool {
 	if x != nil {
-		return x.ExactCounterKeys
+		return x.StoresResult
 	}
-	return nil
+	return false
 }
 
 // TxnCommitTime has the times of the entry that committed an attempt. Cluster version 4.
@@ -2109,7 +2229,7 @@ type TxnCommitTime struct {
 
 func (x *TxnCommitTime) Reset() {
 	*x = TxnCommitTime{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2241,7 @@ func (x *TxnCommitTime) String() string {
 func (*TxnCommitTime) ProtoMessage() {}
 
 func (x *TxnCommitTime) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2254,7 @@ func (x *TxnCommitTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommitTime.ProtoReflect.Descriptor instead.
 func (*TxnCommitTime) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TxnCommitTime) GetTtlBaseMicros() int64 {
@@ -2161,7 +2281,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2293,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2306,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockHolder) GetAttempt() *TxnAttempt {
@@ -2212,13 +2332,15 @@ type TxnResolution struct {
 	// Zero for an aborted attempt.
 	CommitVersion uint64         `protobuf:"varint,4,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
 	CommitTime    *TxnCommitTime `protobuf:"bytes,5,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// With commit_version, for a participant that stores_result.
+	CommitResult  *TxnResult `protobuf:"bytes,6,opt,name=commit_result,json=commitResult,proto3" json:"commit_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnResolution) Reset() {
 	*x = TxnResolution{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2352,7 @@ func (x *TxnResolution) String() string {
 func (*TxnResolution) ProtoMessage() {}
 
 func (x *TxnResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2365,7 @@ func (x *TxnResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResolution.ProtoReflect.Descriptor instead.
 func (*TxnResolution) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TxnResolution) GetKind() TxnResolution_Kind {
@@ -2281,6 +2403,13 @@ func (x *TxnResolution) GetCommitTime() *TxnCommitTime {
 	return nil
 }
 
+func (x *TxnResolution) GetCommitResult() *TxnResult {
+	if x != nil {
+		return x.CommitResult
+	}
+	return nil
+}
+
 // CommitOrder names the intents of a watched partition that may have committed before a write was sent.
 type CommitOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2289,7 +2418,7 @@ type CommitOrder struct {
 	ShardEnd       []byte `protobuf:"bytes,2,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`
 	// The ascending id_low of attempts that were undecided after the write was sent. Their intents do not count.
 	UndecidedIds []uint64 `protobuf:"fixed64,3,rep,packed,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
-	// A home has not answered, so the write may join exact reservations that have settled, and postpone its events behind settled intents. Cluster version 4.
+	// A home has not answered, so the write may postpone its events behind settled intents. Cluster version 4.
 	PassesSettled bool `protobuf:"varint,4,opt,name=passes_settled,json=passesSettled,proto3" json:"passes_settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2297,7 +2426,7 @@ type CommitOrder struct {
 
 func (x *CommitOrder) Reset() {
 	*x = CommitOrder{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2438,7 @@ func (x *CommitOrder) String() string {
 func (*CommitOrder) ProtoMessage() {}
 
 func (x *CommitOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2451,7 @@ func (x *CommitOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
 func (*CommitOrder) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitOrder) GetThroughVersion() uint64 {
@@ -2386,7 +2515,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2527,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2540,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2496,8 +2625,7 @@ type WriteResponse struct {
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=splitkv.v1.Outcome" json:"outcome,omitempty"`
 	// Applied: the version of every record written.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Applied: the exact new value of each increment, in order. In a transaction across partitions,
-	// bounded increments at the end of the list are withheld while a key is contended, so check its length.
+	// Applied: the new value of each increment, in order.
 	Counters []int64 `protobuf:"zigzag64,3,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	// Conflict: the record that failed; version 0 if it is absent.
 	Current *Record  `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
@@ -2513,7 +2641,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2653,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2666,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -2617,7 +2745,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2757,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2770,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadRequest) GetRecords() []*Record {
@@ -2723,7 +2851,7 @@ type LoadMarkRequest struct {
 
 func (x *LoadMarkRequest) Reset() {
 	*x = LoadMarkRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2863,7 @@ func (x *LoadMarkRequest) String() string {
 func (*LoadMarkRequest) ProtoMessage() {}
 
 func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2876,7 @@ func (x *LoadMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMarkRequest.ProtoReflect.Descriptor instead.
 func (*LoadMarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadMarkRequest) GetAction() LoadMarkRequest_Action {
@@ -2814,7 +2942,7 @@ type LoadMark struct {
 
 func (x *LoadMark) Reset() {
 	*x = LoadMark{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2954,7 @@ func (x *LoadMark) String() string {
 func (*LoadMark) ProtoMessage() {}
 
 func (x *LoadMark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2967,7 @@ func (x *LoadMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadMark.ProtoReflect.Descriptor instead.
 func (*LoadMark) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadMark) GetGeneration() uint64 {
@@ -2910,7 +3038,7 @@ type LoadSession struct {
 
 func (x *LoadSession) Reset() {
 	*x = LoadSession{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3050,7 @@ func (x *LoadSession) String() string {
 func (*LoadSession) ProtoMessage() {}
 
 func (x *LoadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3063,7 @@ func (x *LoadSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
 func (*LoadSession) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoadSession) GetId() []byte {
@@ -2992,7 +3120,7 @@ type LoadSessionStatus struct {
 
 func (x *LoadSessionStatus) Reset() {
 	*x = LoadSessionStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3132,7 @@ func (x *LoadSessionStatus) String() string {
 func (*LoadSessionStatus) ProtoMessage() {}
 
 func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3145,7 @@ func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
 func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoadSessionStatus) GetShardStart() []byte {
@@ -3057,7 +3185,7 @@ type LoadReceipt struct {
 
 func (x *LoadReceipt) Reset() {
 	*x = LoadReceipt{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3197,7 @@ func (x *LoadReceipt) String() string {
 func (*LoadReceipt) ProtoMessage() {}
 
 func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3210,7 @@ func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
 func (*LoadReceipt) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LoadReceipt) GetVersion() uint64 {
@@ -3127,7 +3255,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3267,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3280,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -3212,7 +3340,7 @@ type RestoreStep struct {
 
 func (x *RestoreStep) Reset() {
 	*x = RestoreStep{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3352,7 @@ func (x *RestoreStep) String() string {
 func (*RestoreStep) ProtoMessage() {}
 
 func (x *RestoreStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3365,7 @@ func (x *RestoreStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
 func (*RestoreStep) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreStep) GetAction() RestoreStep_Action {
@@ -3320,7 +3448,7 @@ func (x *RestoreStep) GetUndoneExpiryMicros() int64 {
 // ReplayedWrite describes the first, applied write with an idempotency key.
 type ReplayedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The partition that stores its result.
+	// The partition that decided it.
 	Home    []byte `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// No clock had passed this time at the write.
@@ -3331,7 +3459,7 @@ type ReplayedWrite struct {
 
 func (x *ReplayedWrite) Reset() {
 	*x = ReplayedWrite{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3471,7 @@ func (x *ReplayedWrite) String() string {
 func (*ReplayedWrite) ProtoMessage() {}
 
 func (x *ReplayedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3484,7 @@ func (x *ReplayedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedWrite.ProtoReflect.Descriptor instead.
 func (*ReplayedWrite) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplayedWrite) GetHome() []byte {
@@ -3403,7 +3531,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3543,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3556,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestoreFence) GetStart() []byte {
@@ -3502,7 +3630,7 @@ type TxnLink struct {
 
 func (x *TxnLink) Reset() {
 	*x = TxnLink{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3642,7 @@ func (x *TxnLink) String() string {
 func (*TxnLink) ProtoMessage() {}
 
 func (x *TxnLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[34]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3655,7 @@ func (x *TxnLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLink.ProtoReflect.Descriptor instead.
 func (*TxnLink) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TxnLink) GetStart() []byte {
@@ -3568,7 +3696,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3708,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[35]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3721,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RestoreStatus) GetFences() []*RestoreFence {
@@ -3640,7 +3768,7 @@ type Request struct {
 	ViaGateway bool `protobuf:"varint,40,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
 	// The sender has chosen a follower for this read, after Response.spread_reads.
 	ToFollower bool `protobuf:"varint,70,opt,name=to_follower,json=toFollower,proto3" json:"to_follower,omitempty"`
-	// Only between nodes, for a write that has failed with Failure.order, or has waited for an exact reservation.
+	// Only between nodes, for a write that has failed with Failure.order.
 	Order         *CommitOrder `protobuf:"bytes,320,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3648,7 +3776,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3788,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[36]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3801,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Request) GetId() uint64 {
@@ -3832,6 +3960,10 @@ type Response struct {
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
 	// Only between nodes: that of a prepare's intent, or the one that a commit has missed.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,351,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
+	// Only between nodes, for a prepare with a result_lock: the retry table may have no room for large records.
+	LacksReadRoom bool `protobuf:"varint,54,opt,name=lacks_read_room,json=lacksReadRoom,proto3" json:"lacks_read_room,omitempty"`
+	// Only between nodes, in the stored result of an idempotency key: the attempt's home, if that is another partition.
+	TxnHome []byte `protobuf:"bytes,55,opt,name=txn_home,json=txnHome,proto3" json:"txn_home,omitempty"`
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
 	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
 	// Only between nodes: that of the attempt's decision, whose commit_version is in version.
@@ -3845,7 +3977,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3989,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[37]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4002,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{37}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Response) GetId() uint64 {
@@ -4062,6 +4194,20 @@ func (x *Response) GetCommitDeadlineMicros() int64 {
 	return 0
 }
 
+func (x *Response) GetLacksReadRoom() bool {
+	if x != nil {
+		return x.LacksReadRoom
+	}
+	return false
+}
+
+func (x *Response) GetTxnHome() []byte {
+	if x != nil {
+		return x.TxnHome
+	}
+	return nil
+}
+
 func (x *Response) GetValueSequences() []uint64 {
 	if x != nil {
 		return x.ValueSequences
@@ -4096,7 +4242,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4254,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[38]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4267,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{38}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -4150,7 +4296,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4308,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[39]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4321,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{39}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -4222,7 +4368,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4380,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[40]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4393,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{40}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -4314,7 +4460,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4472,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[41]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4485,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{41}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -4408,7 +4554,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4566,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[42]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4579,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{42}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -4495,7 +4641,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4653,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[43]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4666,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{43}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -4579,7 +4725,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4737,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[44]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4750,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{44}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -4647,7 +4793,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +4805,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[45]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4672,7 +4818,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{45}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -4708,7 +4854,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[46]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4866,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[46]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4879,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{46}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4879,12 +5025,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\fR\x04home\x12'\n" +
 	"\x0fpriority_micros\x18\x04 \x01(\x10R\x0epriorityMicros\x12'\n" +
-	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\x93\x06\n" +
+	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\xa7\x06\n" +
 	"\bTxnPhase\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.TxnPhase.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x17\n" +
-	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x121\n" +
-	"\x14exact_mutation_count\x18\xd3\x01 \x01(\rR\x12exactMutationCount\x126\n" +
+	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x120\n" +
+	"\x14needs_exact_counters\x18\r \x01(\bR\x12needsExactCounters\x12:\n" +
+	"\vresult_lock\x18\x0e \x01(\v2\x19.splitkv.v1.TxnResultLockR\n" +
+	"resultLock\x126\n" +
 	"\x17accepts_commit_deadline\x18\v \x01(\bR\x15acceptsCommitDeadline\x12>\n" +
 	"\fparticipants\x18\x04 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12\x1f\n" +
 	"\vmin_version\x18\x05 \x01(\x04R\n" +
@@ -4895,34 +5043,41 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fcounter_indexes\x18\b \x03(\rR\x0ecounterIndexes\x12%\n" +
 	"\x0erecord_indexes\x18\t \x03(\rR\rrecordIndexes\x12'\n" +
 	"\x0fpreceding_count\x18\n" +
-	" \x01(\rR\x0eprecedingCount\x125\n" +
-	"\x16withheld_counter_count\x18\xd2\x01 \x01(\rR\x14withheldCounterCount\x124\n" +
+	" \x01(\rR\x0eprecedingCount\x124\n" +
 	"\x16commit_deadline_micros\x18\f \x01(\x10R\x14commitDeadlineMicros\"O\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PREPARE\x10\x01\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_CHECK\x10\x03\"\x8c\x01\n" +
+	"KIND_CHECK\x10\x03J\x06\b\xd2\x01\x10\xd3\x01J\x06\b\xd3\x01\x10\xd4\x01\"\x8a\x01\n" +
+	"\rTxnResultLock\x12.\n" +
+	"\bwrite_id\x18\x01 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\fR\vfingerprint\"U\n" +
+	"\tTxnResult\x12\x1a\n" +
+	"\bcounters\x18\x01 \x03(\x12R\bcounters\x12,\n" +
+	"\arecords\x18\x02 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\x89\x01\n" +
 	"\x0eTxnParticipant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcounter_keys\x18\x02 \x03(\fR\vcounterKeys\x12\x17\n" +
-	"\ahas_ttl\x18\x03 \x01(\bR\x06hasTtl\x12,\n" +
-	"\x12exact_counter_keys\x18\x04 \x03(\fR\x10exactCounterKeys\"e\n" +
+	"\ahas_ttl\x18\x03 \x01(\bR\x06hasTtl\x12#\n" +
+	"\rstores_result\x18\x05 \x01(\bR\fstoresResultJ\x04\b\x04\x10\x05\"e\n" +
 	"\rTxnCommitTime\x12&\n" +
 	"\x0fttl_base_micros\x18\x01 \x01(\x10R\rttlBaseMicros\x12,\n" +
 	"\x12hybrid_time_micros\x18\x02 \x01(\x10R\x10hybridTimeMicros\"|\n" +
 	"\n" +
 	"LockHolder\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
-	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xf9\x02\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xb5\x03\n" +
 	"\rTxnResolution\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.splitkv.v1.TxnResolution.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
 	"\vparticipant\x18\x03 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12%\n" +
 	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\x12:\n" +
 	"\vcommit_time\x18\x05 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
-	"commitTime\"a\n" +
+	"commitTime\x12:\n" +
+	"\rcommit_result\x18\x06 \x01(\v2\x15.splitkv.v1.TxnResultR\fcommitResult\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
@@ -5096,7 +5251,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xa8\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xeb\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -5128,7 +5283,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
 	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x125\n" +
-	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12(\n" +
+	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12&\n" +
+	"\x0flacks_read_room\x186 \x01(\bR\rlacksReadRoom\x12\x19\n" +
+	"\btxn_home\x187 \x01(\fR\atxnHome\x12(\n" +
 	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12;\n" +
 	"\vcommit_time\x18\xd2\x01 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
 	"commitTime\x12!\n" +
@@ -5193,11 +5350,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
-	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed*U\n" +
+	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed*s\n" +
 	"\bTxnState\x12\x19\n" +
 	"\x15TXN_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13TXN_STATE_COMMITTED\x10\x01\x12\x15\n" +
-	"\x11TXN_STATE_ABORTED\x10\x02*x\n" +
+	"\x11TXN_STATE_ABORTED\x10\x02\x12\x1c\n" +
+	"\x18TXN_STATE_RESULT_REFUSED\x10\x03*x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x14\n" +
@@ -5229,7 +5387,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(TxnState)(0),               // 0: splitkv.v1.TxnState
 	(Outcome)(0),                // 1: splitkv.v1.Outcome
@@ -5258,36 +5416,38 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*TxnRequest)(nil),          // 24: splitkv.v1.TxnRequest
 	(*TxnAttempt)(nil),          // 25: splitkv.v1.TxnAttempt
 	(*TxnPhase)(nil),            // 26: splitkv.v1.TxnPhase
-	(*TxnParticipant)(nil),      // 27: splitkv.v1.TxnParticipant
-	(*TxnCommitTime)(nil),       // 28: splitkv.v1.TxnCommitTime
-	(*LockHolder)(nil),          // 29: splitkv.v1.LockHolder
-	(*TxnResolution)(nil),       // 30: splitkv.v1.TxnResolution
-	(*CommitOrder)(nil),         // 31: splitkv.v1.CommitOrder
-	(*Failure)(nil),             // 32: splitkv.v1.Failure
-	(*WriteResponse)(nil),       // 33: splitkv.v1.WriteResponse
-	(*LoadRequest)(nil),         // 34: splitkv.v1.LoadRequest
-	(*LoadMarkRequest)(nil),     // 35: splitkv.v1.LoadMarkRequest
-	(*LoadMark)(nil),            // 36: splitkv.v1.LoadMark
-	(*LoadSession)(nil),         // 37: splitkv.v1.LoadSession
-	(*LoadSessionStatus)(nil),   // 38: splitkv.v1.LoadSessionStatus
-	(*LoadReceipt)(nil),         // 39: splitkv.v1.LoadReceipt
-	(*IdempotencyResult)(nil),   // 40: splitkv.v1.IdempotencyResult
-	(*RestoreStep)(nil),         // 41: splitkv.v1.RestoreStep
-	(*ReplayedWrite)(nil),       // 42: splitkv.v1.ReplayedWrite
-	(*RestoreFence)(nil),        // 43: splitkv.v1.RestoreFence
-	(*TxnLink)(nil),             // 44: splitkv.v1.TxnLink
-	(*RestoreStatus)(nil),       // 45: splitkv.v1.RestoreStatus
-	(*Request)(nil),             // 46: splitkv.v1.Request
-	(*Response)(nil),            // 47: splitkv.v1.Response
-	(*RelayAdvice)(nil),         // 48: splitkv.v1.RelayAdvice
-	(*Relay)(nil),               // 49: splitkv.v1.Relay
-	(*RequestBatch)(nil),        // 50: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),       // 51: splitkv.v1.ResponseBatch
-	(*Replica)(nil),             // 52: splitkv.v1.Replica
-	(*Shard)(nil),               // 53: splitkv.v1.Shard
-	(*Route)(nil),               // 54: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),    // 55: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),   // 56: splitkv.v1.GetRoutesResponse
+	(*TxnResultLock)(nil),       // 27: splitkv.v1.TxnResultLock
+	(*TxnResult)(nil),           // 28: splitkv.v1.TxnResult
+	(*TxnParticipant)(nil),      // 29: splitkv.v1.TxnParticipant
+	(*TxnCommitTime)(nil),       // 30: splitkv.v1.TxnCommitTime
+	(*LockHolder)(nil),          // 31: splitkv.v1.LockHolder
+	(*TxnResolution)(nil),       // 32: splitkv.v1.TxnResolution
+	(*CommitOrder)(nil),         // 33: splitkv.v1.CommitOrder
+	(*Failure)(nil),             // 34: splitkv.v1.Failure
+	(*WriteResponse)(nil),       // 35: splitkv.v1.WriteResponse
+	(*LoadRequest)(nil),         // 36: splitkv.v1.LoadRequest
+	(*LoadMarkRequest)(nil),     // 37: splitkv.v1.LoadMarkRequest
+	(*LoadMark)(nil),            // 38: splitkv.v1.LoadMark
+	(*LoadSession)(nil),         // 39: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil),   // 40: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),         // 41: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil),   // 42: splitkv.v1.IdempotencyResult
+	(*RestoreStep)(nil),         // 43: splitkv.v1.RestoreStep
+	(*ReplayedWrite)(nil),       // 44: splitkv.v1.ReplayedWrite
+	(*RestoreFence)(nil),        // 45: splitkv.v1.RestoreFence
+	(*TxnLink)(nil),             // 46: splitkv.v1.TxnLink
+	(*RestoreStatus)(nil),       // 47: splitkv.v1.RestoreStatus
+	(*Request)(nil),             // 48: splitkv.v1.Request
+	(*Response)(nil),            // 49: splitkv.v1.Response
+	(*RelayAdvice)(nil),         // 50: splitkv.v1.RelayAdvice
+	(*Relay)(nil),               // 51: splitkv.v1.Relay
+	(*RequestBatch)(nil),        // 52: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),       // 53: splitkv.v1.ResponseBatch
+	(*Replica)(nil),             // 54: splitkv.v1.Replica
+	(*Shard)(nil),               // 55: splitkv.v1.Shard
+	(*Route)(nil),               // 56: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),    // 57: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),   // 58: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	10, // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -5307,93 +5467,97 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	26, // 14: splitkv.v1.TxnRequest.phase:type_name -> splitkv.v1.TxnPhase
 	4,  // 15: splitkv.v1.TxnPhase.kind:type_name -> splitkv.v1.TxnPhase.Kind
 	25, // 16: splitkv.v1.TxnPhase.attempt:type_name -> splitkv.v1.TxnAttempt
-	27, // 17: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
-	47, // 18: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
-	25, // 19: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
-	27, // 20: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
-	5,  // 21: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
-	25, // 22: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
-	27, // 23: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
-	28, // 24: splitkv.v1.TxnResolution.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	6,  // 25: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
-	29, // 26: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
-	31, // 27: splitkv.v1.Failure.order:type_name -> splitkv.v1.CommitOrder
-	1,  // 28: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
-	10, // 29: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
-	32, // 30: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
-	10, // 31: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
-	10, // 32: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
-	19, // 33: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	10, // 34: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	40, // 35: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	37, // 36: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
-	35, // 37: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
-	7,  // 38: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
-	39, // 39: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
-	8,  // 40: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
-	43, // 41: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
-	10, // 42: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
-	19, // 43: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
-	44, // 44: splitkv.v1.RestoreStep.replaced_ranges:type_name -> splitkv.v1.TxnLink
-	44, // 45: splitkv.v1.RestoreStep.home_versions:type_name -> splitkv.v1.TxnLink
-	42, // 46: splitkv.v1.RestoreStep.replayed_write:type_name -> splitkv.v1.ReplayedWrite
-	44, // 47: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
-	43, // 48: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
-	44, // 49: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
-	24, // 50: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	13, // 51: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	15, // 52: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	34, // 53: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	22, // 54: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
-	41, // 55: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
-	30, // 56: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
-	55, // 57: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	31, // 58: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
-	1,  // 59: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	10, // 60: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	32, // 61: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	10, // 62: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	38, // 63: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
-	36, // 64: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
-	22, // 65: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
-	45, // 66: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
-	54, // 67: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	48, // 68: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	0,  // 69: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
-	27, // 70: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
-	28, // 71: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	49, // 72: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	46, // 73: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	47, // 74: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	9,  // 75: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	52, // 76: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	53, // 77: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	54, // 78: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	11, // 79: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	13, // 80: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	15, // 81: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	20, // 82: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	21, // 83: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	22, // 84: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
-	23, // 85: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	24, // 86: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	55, // 87: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	50, // 88: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	12, // 89: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	14, // 90: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	16, // 91: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	33, // 92: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	33, // 93: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	33, // 94: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
-	33, // 95: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	33, // 96: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	56, // 97: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	51, // 98: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	89, // [89:99] is the sub-list for method output_type
-	79, // [79:89] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	27, // 17: splitkv.v1.TxnPhase.result_lock:type_name -> splitkv.v1.TxnResultLock
+	29, // 18: splitkv.v1.TxnPhase.participants:type_name -> splitkv.v1.TxnParticipant
+	49, // 19: splitkv.v1.TxnPhase.prepared:type_name -> splitkv.v1.Response
+	19, // 20: splitkv.v1.TxnResultLock.write_id:type_name -> splitkv.v1.WriteID
+	10, // 21: splitkv.v1.TxnResult.records:type_name -> splitkv.v1.Record
+	25, // 22: splitkv.v1.LockHolder.attempt:type_name -> splitkv.v1.TxnAttempt
+	29, // 23: splitkv.v1.LockHolder.participant:type_name -> splitkv.v1.TxnParticipant
+	5,  // 24: splitkv.v1.TxnResolution.kind:type_name -> splitkv.v1.TxnResolution.Kind
+	25, // 25: splitkv.v1.TxnResolution.attempt:type_name -> splitkv.v1.TxnAttempt
+	29, // 26: splitkv.v1.TxnResolution.participant:type_name -> splitkv.v1.TxnParticipant
+	30, // 27: splitkv.v1.TxnResolution.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	28, // 28: splitkv.v1.TxnResolution.commit_result:type_name -> splitkv.v1.TxnResult
+	6,  // 29: splitkv.v1.Failure.reason:type_name -> splitkv.v1.Failure.Reason
+	31, // 30: splitkv.v1.Failure.lock_holders:type_name -> splitkv.v1.LockHolder
+	33, // 31: splitkv.v1.Failure.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 32: splitkv.v1.WriteResponse.outcome:type_name -> splitkv.v1.Outcome
+	10, // 33: splitkv.v1.WriteResponse.current:type_name -> splitkv.v1.Record
+	34, // 34: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
+	10, // 35: splitkv.v1.WriteResponse.records:type_name -> splitkv.v1.Record
+	10, // 36: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
+	19, // 37: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
+	10, // 38: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	42, // 39: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	39, // 40: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	37, // 41: splitkv.v1.LoadRequest.mark:type_name -> splitkv.v1.LoadMarkRequest
+	7,  // 42: splitkv.v1.LoadMarkRequest.action:type_name -> splitkv.v1.LoadMarkRequest.Action
+	41, // 43: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	8,  // 44: splitkv.v1.RestoreStep.action:type_name -> splitkv.v1.RestoreStep.Action
+	45, // 45: splitkv.v1.RestoreStep.fence:type_name -> splitkv.v1.RestoreFence
+	10, // 46: splitkv.v1.RestoreStep.records:type_name -> splitkv.v1.Record
+	19, // 47: splitkv.v1.RestoreStep.write_id:type_name -> splitkv.v1.WriteID
+	46, // 48: splitkv.v1.RestoreStep.replaced_ranges:type_name -> splitkv.v1.TxnLink
+	46, // 49: splitkv.v1.RestoreStep.home_versions:type_name -> splitkv.v1.TxnLink
+	44, // 50: splitkv.v1.RestoreStep.replayed_write:type_name -> splitkv.v1.ReplayedWrite
+	46, // 51: splitkv.v1.TxnLink.others:type_name -> splitkv.v1.TxnLink
+	45, // 52: splitkv.v1.RestoreStatus.fences:type_name -> splitkv.v1.RestoreFence
+	46, // 53: splitkv.v1.RestoreStatus.links:type_name -> splitkv.v1.TxnLink
+	24, // 54: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	13, // 55: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	15, // 56: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	36, // 57: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	22, // 58: splitkv.v1.Request.delete_range:type_name -> splitkv.v1.DeleteRangeRequest
+	43, // 59: splitkv.v1.Request.restore_step:type_name -> splitkv.v1.RestoreStep
+	32, // 60: splitkv.v1.Request.resolution:type_name -> splitkv.v1.TxnResolution
+	57, // 61: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	33, // 62: splitkv.v1.Request.order:type_name -> splitkv.v1.CommitOrder
+	1,  // 63: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	10, // 64: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	34, // 65: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	10, // 66: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	40, // 67: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	38, // 68: splitkv.v1.Response.mark:type_name -> splitkv.v1.LoadMark
+	22, // 69: splitkv.v1.Response.remainder:type_name -> splitkv.v1.DeleteRangeRequest
+	47, // 70: splitkv.v1.Response.restore_status:type_name -> splitkv.v1.RestoreStatus
+	56, // 71: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	50, // 72: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	0,  // 73: splitkv.v1.Response.txn_state:type_name -> splitkv.v1.TxnState
+	29, // 74: splitkv.v1.Response.participant:type_name -> splitkv.v1.TxnParticipant
+	30, // 75: splitkv.v1.Response.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	51, // 76: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	48, // 77: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	49, // 78: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	9,  // 79: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	54, // 80: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	55, // 81: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	56, // 82: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	11, // 83: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	13, // 84: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	15, // 85: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	20, // 86: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	21, // 87: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	22, // 88: splitkv.v1.KV.DeleteRange:input_type -> splitkv.v1.DeleteRangeRequest
+	23, // 89: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	24, // 90: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	57, // 91: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	52, // 92: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	12, // 93: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	14, // 94: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	16, // 95: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	35, // 96: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	35, // 97: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	35, // 98: splitkv.v1.KV.DeleteRange:output_type -> splitkv.v1.WriteResponse
+	35, // 99: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	35, // 100: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	58, // 101: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	53, // 102: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	93, // [93:103] is the sub-list for method output_type
+	83, // [83:93] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -5409,7 +5573,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -90,11 +90,6 @@ func (id TxnAttemptID) Compare(other TxnAttemptID) int {
 	return cmp.Or(cmp.Compare(id.High, other.High), cmp.Compare(id.Low, other.Low))
 }
 
-// IsSameTransaction reports whether both are attempts of one transaction. It is a hint: see TxnAttempt.IdHigh.
-func (id TxnAttemptID) IsSameTransaction(other TxnAttemptID) bool {
-	return id == other || id.High != 0 && id.High == other.High
-}
-
 // ID returns the attempt's ID, or zero if a is nil.
 func (a *TxnAttempt) ID() TxnAttemptID { return TxnAttemptID{a.GetIdHigh(), a.GetIdLow()} }
 
@@ -113,24 +108,49 @@ type TxnCommit struct {
 	Version uint64
 	// Time may be nil.
 	Time *TxnCommitTime
+	// Result may be nil unless a participant stores it.
+	Result *TxnResult
 }
 
-// GetCommit takes the applied response of a commit, or of a resolution that went to the home. The result does not alias it.
-func (r *Response) GetCommit() TxnCommit { return TxnCommit{r.Version, r.CommitTime.CloneVT()} }
+// GetCommit takes the applied response of a commit, or of a resolution that went to the home. Only Result aliases it.
+func (r *Response) GetCommit() TxnCommit {
+	return TxnCommit{r.Version, r.CommitTime.CloneVT(), &TxnResult{Counters: r.Counters, Records: r.Records}}
+}
 
-// SetCommit is the inverse of GetCommit.
-func (r *Response) SetCommit(commit TxnCommit) { r.Version, r.CommitTime = commit.Version, commit.Time }
+// SetCommit is the inverse of GetCommit. It copies commit.Result.
+func (r *Response) SetCommit(commit TxnCommit) {
+	result := commit.Result.CloneVT()
+	r.Version, r.CommitTime, r.Counters, r.Records = commit.Version, commit.Time, result.GetCounters(), result.GetRecords()
+}
+
+// GetReplayedHome returns the partition that decided the write whose result r replays, given the partition of its first key.
+func (r *Response) GetReplayedHome(firstPartition []byte) []byte {
+	if len(r.TxnHome) > 0 {
+		return r.TxnHome
+	}
+	return firstPartition
+}
 
 // NewRelease returns the resolution that removes the locks of participant, and writes its records unless commit is zero.
+// It copies commit.Result.
 func NewRelease(attempt *TxnAttempt, participant *TxnParticipant, commit TxnCommit) *TxnResolution {
-	return &TxnResolution{
+	release := &TxnResolution{
 		Kind: TxnResolution_KIND_RELEASE, Attempt: attempt, Participant: participant, CommitVersion: commit.Version, CommitTime: commit.Time,
 	}
+	if participant.GetStoresResult() && commit.Version != 0 {
+		release.CommitResult = commit.Result.CloneVT()
+	}
+	return release
 }
 
 // GetCommit returns the commit of a release. r may be nil.
 func (r *TxnResolution) GetCommit() TxnCommit {
-	return TxnCommit{r.GetCommitVersion(), r.GetCommitTime()}
+	return TxnCommit{r.GetCommitVersion(), r.GetCommitTime(), r.GetCommitResult()}
+}
+
+// HasParticipantResult reports whether the phase, which may be nil, is a commit whose result another partition stores.
+func (p *TxnPhase) HasParticipantResult() bool {
+	return slices.ContainsFunc(p.GetParticipants(), (*TxnParticipant).GetStoresResult)
 }
 
 // HasParticipantTTL reports whether the phase, which may be nil, is a commit that starts a TTL in another partition.

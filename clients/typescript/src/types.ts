@@ -82,10 +82,7 @@ export interface WriteResult {
   version: bigint;
   /** This is the stored result of an earlier call with the same idempotency key. */
   replayed: boolean;
-  /**
-   * The exact new value of each increment, in order. In a transaction across partitions,
-   * it ends before the first bounded increment of a contended key, whose value is withheld.
-   */
+  /** The new value of each increment, in order. */
   counters: bigint[];
   /** The record of each get, in order; undefined if it is absent. */
   records: (StoredRecord | undefined)[];

@@ -85,8 +85,8 @@ const FeatureScopedProbes = Feature(ClusterVersion4)
 // FeatureCommitTimes allows a decision to hold the times of its commit, and a lock to hold a TTL that counts from them.
 const FeatureCommitTimes = Feature(ClusterVersion4)
 
-// FeatureWithheldCounters allows a result to omit the values of reserved increments. An older leader reserves even without contention.
-const FeatureWithheldCounters = Feature(ClusterVersion4)
+// FeatureExactCounters ends reservations, and allows a home other than the first partition, with the result lock that it needs.
+const FeatureExactCounters = Feature(ClusterVersion4)
 
 // FeatureCommitDeadlines allows an intent to end its attempt before the attempt's own deadline.
 const FeatureCommitDeadlines = Feature(ClusterVersion4)

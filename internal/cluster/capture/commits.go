@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/txntable"
 	"github.com/finchline/splitkv/internal/storage/health"
@@ -17,10 +19,21 @@ import (
 // the captured states existed together, so an intent has committed exactly if some captured shard says so.
 // Each node therefore saves the commits of all shards, and a backup gets whole transactions and no lock.
 
+// maxResultBytes ends the results in one node's reply. A shard that needs a further one lacks idempotency results in the backup.
+const maxResultBytes = 1 << 20
+
+// needsResult is true of each decision whose result the release stores under an idempotency key.
+func needsResult(decision *statepb.TxnDecision) bool {
+	return slices.ContainsFunc(decision.Participants, func(p *pb.TxnParticipant) bool { return p.StoresResult && p.HasTtl })
+}
+
 func (b *replyBuilder) addCommits(table *txntable.Table) {
 	for decision := range table.Decisions {
 		if decision.CommitVersion != 0 && b.remainingCount > 0 {
 			commit := &peerpb.TxnCommit{IdHigh: decision.Attempt.IdHigh, IdLow: decision.Attempt.IdLow, Version: decision.CommitVersion, Time: decision.CommitTime}
+			if needsResult(decision) && b.resultBytes < maxResultBytes {
+				commit.Result, b.resultBytes = decision.Result, b.resultBytes+decision.Result.SizeVT()
+			}
 			b.message.Commits = append(b.message.Commits, commit)
 		}
 	}
@@ -40,7 +53,7 @@ func decodeCommits(data []byte) (map[pb.TxnAttemptID]pb.TxnCommit, error) {
 	}
 	commits := map[pb.TxnAttemptID]pb.TxnCommit{}
 	for _, commit := range decoded.Commits {
-		commits[pb.TxnAttemptID{High: commit.IdHigh, Low: commit.IdLow}] = pb.TxnCommit{Version: commit.Version, Time: commit.Time}
+		commits[pb.TxnAttemptID{High: commit.IdHigh, Low: commit.IdLow}] = pb.TxnCommit{Version: commit.Version, Time: commit.Time, Result: commit.Result}
 	}
 	return commits, nil
 }

@@ -157,6 +157,7 @@ func describeCapture(shardID uint64, index ids.Index) *pb.ShardStatus {
 type replyBuilder struct {
 	message        *peerpb.CaptureMessage
 	remainingCount int
+	resultBytes    int
 	longestPause   time.Duration
 	send           func(*peerpb.CaptureMessage)
 }

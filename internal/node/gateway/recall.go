@@ -21,7 +21,10 @@ type heldForwards struct {
 
 // isRecallable reports whether the call's sender loses no result that may only be late: a client
 // that keeps routes repeats its request elsewhere, and a coordinator aborts an attempt that it has not decided.
-func (c *call) isRecallable() bool { return c.forwarder == 0 && (c.Generation != 0 || c.isPrepare()) }
+// A commit whose result another partition stores has no generation, but the caller's retry finds that result.
+func (c *call) isRecallable() bool {
+	return c.forwarder == 0 && (c.Generation != 0 || c.isPrepare() || c.message.GetTxn().GetPhase().HasParticipantResult())
+}
 
 func (c *call) isPrepare() bool {
 	return c.message.GetTxn().GetPhase().GetKind() == pb.TxnPhase_KIND_PREPARE

@@ -41,6 +41,7 @@ const (
 // no effect, and only one commit. The sender's queue owns it.
 type attempt struct {
 	*transaction
+	plan
 	sender     *sender
 	descriptor *pb.TxnAttempt
 	stage      attemptStage
@@ -56,17 +57,19 @@ type attempt struct {
 	refusal *pb.Failure
 	// hasDroppedRecords implies a refusal, and means that failed may not be the earliest conflict.
 	hasDroppedRecords bool
+	// lacksReadRoom is that of the first partition's prepare.
+	lacksReadRoom bool
 }
 
 func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
 
 func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
-	a := &attempt{transaction: t, sender: s, startTime: s.Runtime.Elapsed(), prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
-		IdHigh: cmp.Or(t.hashIdentity(), s.Runtime.Uint64()), IdLow: s.Runtime.Uint64(), Home: t.parts[homeIndex].partition,
+	a := &attempt{transaction: t, plan: t.plan, sender: s, startTime: s.Runtime.Elapsed(), prepared: make([]*pb.Response, len(t.parts)), descriptor: &pb.TxnAttempt{
+		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[t.homeIndex].partition,
 		PriorityMicros: int64(t.priority), DeadlineMicros: int64(now.Add(pb.TxnAttemptLifetime)),
 	}}
 	t.setCharge(t.byteCount)
-	for index := homeIndex + 1; index < len(t.parts); index++ {
+	for index := range t.iterateParticipants {
 		a.sendPrepare(index)
 	}
 	a.advanceStage()
@@ -74,19 +77,26 @@ func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
 
 func (a *attempt) sendPhase(request *pb.Request, receive func(*pb.Response)) {
 	request.Txn.Phase.Attempt, request.RemainingMs = a.descriptor, a.deadline.GetRemainingMs(a.sender.Runtime.Elapsed())
+	request.Txn.Phase.NeedsExactCounters = a.needsExactCounters
 	a.sender.sendRequest(request, responseHandler{receive: receive})
 }
 
 func (a *attempt) sendPrepare(index int) {
 	a.prepared[index] = nil
 	prepare := a.newPhase(index, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, NoWait: a.stage == stageTrying})
-	prepare.Phase.AcceptsCommitDeadline = !a.hasMissedCommitDeadline && a.sender.lateCommits.acceptsDeadline(a.sender.Runtime.Elapsed()) &&
+	prepare.Phase.AcceptsCommitDeadline = a.sender.lateCommits.acceptsDeadline(a.sender.Runtime.Elapsed()) &&
 		a.sender.GetClusterVersion().Allows(ids.FeatureCommitDeadlines)
-	a.sendPhase(&pb.Request{Txn: prepare}, func(response *pb.Response) { a.receivePrepared(index, response) })
+	request := &pb.Request{Txn: prepare}
+	if index == firstIndex {
+		prepare.Phase.ResultLock, request.Generation = a.newResultLock(), a.generation
+	}
+	a.sendPhase(request, func(response *pb.Response) { a.receivePrepared(index, response) })
 }
 
 func (a *attempt) receivePrepared(index int, response *pb.Response) {
-	a.prepared[index] = summarizeResponse(response)
+	if a.prepared[index] = summarizeResponse(response); index == firstIndex {
+		a.recordFirstPrepared(response)
+	}
 	switch {
 	case a.stage == stageReleasing: // The prepare may have followed its release.
 		a.abortPart(index)
@@ -99,6 +109,8 @@ func (a *attempt) receivePrepared(index int, response *pb.Response) {
 		} else {
 			a.prepared[index].Records = a.retainRecords(response.Records...)
 		}
+	case response.TxnState == pb.TxnState_TXN_STATE_RESULT_REFUSED: // The commit of that failure gets the answer.
+		a.failed, a.failedOperationIndex = a.prepared[index], 0
 	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID:
 		a.recordFailure(index, response)
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED && a.failed == nil:
@@ -127,26 +139,27 @@ func (a *attempt) recordFailure(index int, response *pb.Response) {
 }
 
 func (a *attempt) advanceStage() {
-	isPending := slices.Contains(a.prepared[homeIndex+1:], nil)
+	isPending := slices.Contains(a.prepared[:a.homeIndex], nil) || slices.Contains(a.prepared[a.homeIndex+1:], nil)
 	// The head of a standing queue for a lock has always just expired, so none of them would commit. A prepare's own expiry leaves time for that.
 	hasWaitedForLocks := a.stage == stageWaiting && !isPending && !slices.ContainsFunc(a.prepared, isLocked)
 	switch {
 	case isPending && a.stage == stageTrying:
 	case a.failed != nil && !a.hasDroppedRecords:
 		a.abortParts()
-		// The home logs the failure, so that it is final. If another attempt has committed, and so caused it, the home replays that.
-		a.sendCommit(a.describeFailure(a.failed, a.failedOperationIndex), a.setAnswer)
+		a.reportFailure()
 	case a.refusal != nil || a.isExpired() && !hasWaitedForLocks:
 		a.abortParts()
 		a.setAnswer(newRejection(cmp.Or(a.refusal, admission.ExpiredFailure)))
 	case isPending:
 	case slices.ContainsFunc(a.prepared, isLocked):
 		a.waitForLocks()
+	case a.lacksReadRoom && a.readBytes > maxUncheckedReadBytes:
+		a.restartInFirstPartition(newRejection(admission.FullFailure))
 	default:
 		a.stage = stageCommitting
 		a.sender.Runtime.HitFailpoint("txn.commit.before")
 		phase := a.mergeResults(a.prepared)
-		a.sendCommit(phase, func(response *pb.Response) { a.receiveCommitted(phase.Participants, response) })
+		a.sendCommit(a.homeIndex, phase, func(response *pb.Response) { a.receiveCommitted(phase.Participants, response) })
 	}
 }
 
@@ -168,30 +181,63 @@ func (a *attempt) checkHome(interval time.Duration) {
 	if a.stage != stageWaiting {
 		return
 	}
-	check := a.newPhase(homeIndex, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_CHECK, NoWait: true})
-	a.sendPhase(&pb.Request{Txn: check}, func(response *pb.Response) {
+	a.sendCheck(func(response *pb.Response) {
 		if response.Outcome != pb.Outcome_OUTCOME_CONFLICT {
 			a.sender.postAfter(interval, func() { a.checkHome(2 * interval) })
 		} else if a.stage == stageWaiting {
-			a.recordFailure(homeIndex, response)
+			a.recordFailure(a.homeIndex, response)
 			a.advanceStage()
 		}
 	})
 }
 
-func (a *attempt) sendCommit(phase *pb.TxnPhase, receive func(*pb.Response)) {
-	phase.Kind = pb.TxnPhase_KIND_COMMIT
-	commit := a.newPhase(homeIndex, phase)
-	if !a.txn.IsReadOnly() {
-		commit.WriteId, commit.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
+func (a *attempt) sendCheck(receive func(*pb.Response)) {
+	a.sendPhase(&pb.Request{Txn: a.newPhase(a.homeIndex, &pb.TxnPhase{Kind: pb.TxnPhase_KIND_CHECK, NoWait: true})}, receive)
+}
+
+// reportFailure answers with a.failed, or with the conflict of an earlier operation in a part that has not been prepared.
+func (a *attempt) reportFailure() {
+	if a.homeIndex == firstIndex || !slices.Contains(a.partIndexes[:min(a.failedOperationIndex, len(a.partIndexes))], a.homeIndex) {
+		a.logFailure()
+		return
 	}
-	if len(commit.IdempotencyKey) > 0 {
-		phase.Fingerprint = a.txn.ComputeFingerprint()
-		if normalized := a.txn.ComputeNormalizedFingerprint(); normalized != nil && a.sender.GetClusterVersion().Allows(ids.FeatureNormalizedFingerprints) {
-			phase.NormalizedFingerprint = normalized
+	a.sendCheck(func(response *pb.Response) {
+		if response.Outcome == pb.Outcome_OUTCOME_CONFLICT {
+			a.recordFailure(a.homeIndex, response)
+		}
+		a.logFailure()
+	})
+}
+
+// logFailure has the first partition log a.failed, so that it is final. If another attempt has committed, and so caused it, the answer is a replay.
+func (a *attempt) logFailure() {
+	if a.hasDroppedRecords {
+		a.setAnswer(newRejection(a.refusal))
+		return
+	}
+	a.sendCommit(firstIndex, a.describeFailure(a.failed, a.failedOperationIndex), a.setAnswer)
+}
+
+func (a *attempt) sendCommit(partIndex int, phase *pb.TxnPhase, receive func(*pb.Response)) {
+	phase.Kind = pb.TxnPhase_KIND_COMMIT
+	phase.Fingerprint, phase.NormalizedFingerprint = a.getFingerprints()
+	request := &pb.Request{Txn: a.newPhase(partIndex, phase)}
+	if partIndex != firstIndex {
+		request.Txn.WriteId = newHomeWriteID(a.txn.WriteId)
+	} else if request.Generation = a.generation; !a.txn.IsReadOnly() {
+		request.Txn.WriteId, request.Txn.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
+	}
+	a.sendPhase(request, receive)
+}
+
+// getFingerprints returns nil twice without an idempotency key.
+func (a *attempt) getFingerprints() (fingerprint, normalized []byte) {
+	if len(a.txn.IdempotencyKey) > 0 && a.fingerprint == nil {
+		if a.fingerprint = a.txn.ComputeFingerprint(); a.sender.GetClusterVersion().Allows(ids.FeatureNormalizedFingerprints) {
+			a.normalizedFingerprint = a.txn.ComputeNormalizedFingerprint()
 		}
 	}
-	a.sendPhase(&pb.Request{Txn: commit, Generation: a.generation}, receive)
+	return a.fingerprint, a.normalizedFingerprint
 }
 
 func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *pb.Response) {
@@ -203,10 +249,17 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 		a.commitParts(participants, response.GetCommit())
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
 		if response.CommitDeadlineMicros != 0 {
-			a.hasMissedCommitDeadline = true
 			a.sender.lateCommits.recordCommit(a.startTime, a.sender.Runtime.Elapsed())
 		}
 		a.restartTransaction(response)
+		return
+	case a.homeIndex != firstIndex && response.Outcome == pb.Outcome_OUTCOME_CONFLICT:
+		a.abortParts()
+		a.recordFailure(a.homeIndex, response)
+		a.logFailure()
+		return
+	case a.homeIndex != firstIndex && response.Failure.GetConflictValueLost(): // That says nothing about the attempts with other homes.
+		a.restartInFirstPartition(newRejection(admission.ExpiredFailure))
 		return
 	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && len(a.parts) > 1:
 		// The commit may yet apply, so even shared locks must stay until it has been decided.
@@ -241,8 +294,8 @@ func (a *attempt) restartTransaction(aborted *pb.Response) {
 
 func (a *attempt) commitParts(participants []*pb.TxnParticipant, commit pb.TxnCommit) {
 	a.sender.finishDecision(a.descriptor, participants, commit, ignoreResponse)
-	for index := homeIndex + 1; index < len(a.parts); index++ {
-		if !a.parts[index].hasWrite {
+	for index := range a.iterateParticipants {
+		if !a.needsCommitRelease(index, a.prepared[index]) {
 			a.abortPart(index)
 		}
 	}
@@ -251,7 +304,7 @@ func (a *attempt) commitParts(participants []*pb.TxnParticipant, commit pb.TxnCo
 // abortParts releases the locks of an attempt that can no longer commit.
 func (a *attempt) abortParts() {
 	a.stage = stageReleasing
-	for index := homeIndex + 1; index < len(a.parts); index++ {
+	for index := range a.iterateParticipants {
 		a.abortPart(index)
 	}
 }

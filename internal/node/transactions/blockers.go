@@ -9,7 +9,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
-	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 const (
@@ -24,10 +23,6 @@ const (
 	resubscribeInterval = 20 * time.Millisecond
 	// A write can meet a lock that the replica has yet to apply. It runs again after unappliedDelay.
 	unappliedDelay = time.Millisecond
-	// A resolution that has lasted for minSilentTime justifies a withheld value. It begins 0.5 s before an intent with a commit deadline settles.
-	minSilentTime = 450 * time.Millisecond
-	// The steps that wait for a settled, exact reservation run again every settledRetryInterval, because log time can lag.
-	settledRetryInterval = 200 * time.Millisecond
 )
 
 // blocker is an intent for whose release calls wait.
@@ -39,8 +34,6 @@ type blocker struct {
 	// oldTime is when the lock reaches maxClaimedLockAge, and isOld is set once its waiters have dropped their claims.
 	oldTime time.Duration
 	isOld   bool
-	// settledRetryTime is the earliest time for the next call of retryIfSettled to resume steps.
-	settledRetryTime time.Duration
 	// resolutionStart is zero until the first resolution.
 	resolutionStart time.Duration
 	isResolving     bool
@@ -87,28 +80,6 @@ func (w *LockWaiter) findIntent(holder *pb.LockHolder) *statepb.TxnIntent {
 	return w.sender.FindTable(holder.Participant.Key).GetTable().FindIntent(holder.Participant.Key, holder.Attempt.ID())
 }
 
-// retryIfSettled lets the steps that wait for b join its exact reservations, if its home does not answer.
-func (w *LockWaiter) retryIfSettled(b *blocker) {
-	now := w.sender.Runtime.Elapsed()
-	if len(b.holder.Participant.CounterKeys) == 0 || now < b.settledRetryTime || b.resolutionStart == 0 || now-b.resolutionStart < minSilentTime {
-		return
-	}
-	intent := w.findIntent(b.holder)
-	if intent == nil || !txntable.IsSettled(intent, w.sender.GetClusterTime()) || !slices.ContainsFunc(intent.Locks, (*statepb.TxnLock).GetIsExact) {
-		return
-	}
-	var steps []*suspension
-	b.settledRetryTime, b.suspensions = now+settledRetryInterval, slices.DeleteFunc(b.suspensions, func(s *suspension) bool {
-		isStep := s.call != nil && s.call.mayHoldLocks()
-		if isStep {
-			s.call.order = cmp.Or(s.call.order.CloneVT(), &pb.CommitOrder{})
-			s.call.order.PassesSettled, steps = true, append(steps, s)
-		}
-		return isStep
-	})
-	w.resumeCalls(steps)
-}
-
 // addSuspension keeps the list within twice the calls that wait at once, however long the lock stays.
 func (b *blocker) addSuspension(added *suspension) {
 	if len(b.suspensions) > b.compactionLength {
@@ -151,7 +122,6 @@ func (w *LockWaiter) subscribeToRelease(b *blocker) {
 			w.subscribeToRelease(b)
 			w.resolveIfDue(b)
 			w.dropClaimsIfOld(b)
-			w.retryIfSettled(b)
 		}
 	})
 }

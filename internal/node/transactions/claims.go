@@ -113,14 +113,13 @@ func (t *claimTable) removeClaimant(c *waitingCall) []*suspension {
 
 // findSuccessor returns the earliest of followers that will wait for an exclusive lock that claimant has just taken, or nil.
 // It claims its keys before it meets that lock. Otherwise a whole queue for one key would be executed for each transaction.
-// Increments that may be reserved have no successor, because their leader must see that several wait.
 func findSuccessor(claimant *waitingCall, response *pb.Response, followers []*suspension) (successor *waitingCall) {
 	if len(followers) == 0 || !isPrepare(claimant.Request) || !isApplied(response) {
 		return nil
 	}
 	isExclusive, txn := map[string]bool{}, claimant.Request.Txn
-	for index, m := range txn.Mutations {
-		if m.Kind != pb.Mutation_KIND_GET && (m.Min == nil && m.Max == nil || m.TtlMs != 0 || index < int(txn.Phase.ExactMutationCount)) {
+	for _, m := range txn.Mutations {
+		if m.Kind != pb.Mutation_KIND_GET && (txn.Phase.NeedsExactCounters || !isBoundedIncrement(m) || m.TtlMs != 0) {
 			isExclusive[string(m.Key)] = true
 		}
 	}

@@ -20,13 +20,15 @@ type Coordinator struct {
 // transaction is one request of a client, which may take several attempts.
 type transaction struct {
 	plan
-	// generation is that of the client's route to the home.
-	generation              uint64
-	deadline                admission.Deadline
-	priority                ids.Timestamp
-	byteCount               int
-	timeRefusalCount        int
-	hasMissedCommitDeadline bool
+	// generation is that of the client's route to the first partition, and routes are those that its prepare has returned.
+	generation                         uint64
+	routes                             []*pb.Route
+	needsExactCounters                 bool
+	fingerprint, normalizedFingerprint []byte
+	deadline                           admission.Deadline
+	priority                           ids.Timestamp
+	byteCount                          int
+	timeRefusalCount                   int
 	// account has chargedBytes from the start to the response.
 	account      *budget.Account
 	chargedBytes int
@@ -91,6 +93,9 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 	respond := func(response *pb.Response) {
 		t.setCharge(0)
 		response.Id, response.TxnState, response.ConflictIndex, response.CommitTime, response.CommitDeadlineMicros = request.Id, 0, 0, nil, 0
+		if response.TxnHome = nil; len(response.Routes) == 0 {
+			response.Routes = t.routes
+		}
 		if !t.hasWrite() {
 			response.Version = 0
 		}
@@ -107,6 +112,9 @@ func (c *Coordinator) startTransaction(request *pb.Request, responder Responder)
 		if !c.account.HasRoom(0) {
 			t.respond(newRejection(admission.FullFailure))
 			return
+		}
+		if t.needsExactCounters = c.sender.GetClusterVersion().Allows(ids.FeatureExactCounters); t.needsExactCounters {
+			t.homeIndex = c.sender.keyUses.chooseHome(&t.plan)
 		}
 		startIfHomeAnswers(c.sender, t)
 	}

@@ -2,8 +2,8 @@ package transactions
 
 import "time"
 
-// A transaction whose commit has missed its deadline starts again without one. After a failover, that is all. But slow links,
-// an overload or disputed clocks would make every transaction run twice. So if an attempt that began after a late
+// A transaction whose commit has missed its deadline starts again, with a new one. After a failover, that is all. But on slow links,
+// in an overload or with disputed clocks, it would never commit. So if an attempt that began after a late
 // commit is late too, its coordinator accepts no deadline for lateCommitPeriod.
 const lateCommitPeriod = 10 * time.Second
 
@@ -17,7 +17,7 @@ type lateCommits struct {
 func (l *lateCommits) recordCommit(attemptStart, now time.Duration) {
 	if l.firstTime == 0 || now-l.firstTime > lateCommitPeriod {
 		l.firstTime = now
-	} else if attemptStart > l.firstTime {
+	} else if attemptStart >= l.firstTime {
 		l.periodEnd = now + lateCommitPeriod
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 func TestEndedCallsLeaveLockThatStays(t *testing.T) {
@@ -46,5 +47,21 @@ func TestOnlyExclusiveLockPassesClaimsOn(t *testing.T) {
 		followers := []*suspension{newPrepare(3, mutation).suspend(1), unrelated.suspend(1), earliest.suspend(1)}
 		require.Equal(t, isExclusive, findSuccessor(newPrepare(0, mutation), applied, followers) == earliest, "%v", mutation)
 		require.Nil(t, findSuccessor(newPrepare(0, mutation), &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT}, followers))
+	}
+}
+
+// executeWithLockWaiter stands for a gateway.
+func (n *testNode) executeWithLockWaiter(requests []*pb.Request, responder Responder) {
+	for _, request := range requests {
+		n.executeRequests([]*pb.Request{request}, responderFunc(func(response *pb.Response) {
+			if !isLocked(response) || !n.service.LockWaiter.CanWait(request, responder) {
+				responder.Respond(response)
+				return
+			}
+			n.service.LockWaiter.AddLockedCall(Call{
+				Request: request, Origin: responder, Deadline: admission.NewDeadline(n.service.LockWaiter.sender.Runtime.Elapsed(), request.RemainingMs),
+				Respond: func(final *pb.Response) { final.Id = request.Id; responder.Respond(final) },
+			}, response)
+		}))
 	}
 }

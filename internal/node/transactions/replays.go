@@ -11,7 +11,7 @@ import (
 )
 
 // Only the shards of a restored prefix know which writes the restore has undone. The result of a transaction is in its
-// home, and a split can separate that of a range delete from its keys. So such a replay first asks the shards of those keys.
+// first partition, and a split can separate that of a range delete from its keys. So such a replay first asks the shards of those keys.
 
 // responderFunc is a Responder.
 type responderFunc func(*pb.Response)
@@ -36,7 +36,8 @@ func (c *Coordinator) executeRangeDelete(request *pb.Request, responder Responde
 // checkReplay calls respond once: with replayed if no restore has undone request in written, and otherwise with a failure.
 func (s *sender) checkReplay(request *pb.Request, replayed *pb.Response, written []keys.Range, deadline admission.Deadline, respond func(*pb.Response)) {
 	write := &pb.ReplayedWrite{
-		Home: keys.Partition(request.FirstKey()), Version: replayed.Version, WrittenByMicros: cmp.Or(replayed.WrittenByMicros, math.MaxInt64),
+		Home: replayed.GetReplayedHome(keys.Partition(request.FirstKey())), Version: replayed.Version,
+		WrittenByMicros: cmp.Or(replayed.WrittenByMicros, math.MaxInt64),
 	}
 	if replayed.WrittenByMicros = 0; !isApplied(replayed) || len(written) == 0 || !s.GetClusterVersion().Allows(ids.FeatureRestoreHistory) {
 		respond(replayed)

@@ -13,10 +13,11 @@ type sender struct {
 	Options
 	counters *Counters
 	queue    *env.Queue
-	// windows, isSilentHome and lateCommits are zero unless the sender is a coordinator's.
+	// windows, isSilentHome, lateCommits and keyUses are zero unless the sender is a coordinator's.
 	windows      *windowTable
 	isSilentHome map[ids.ShardID]bool
 	lateCommits  lateCommits
+	keyUses      keyUseTable
 	requests     []*pb.Request
 	handlers     []responseHandler
 }

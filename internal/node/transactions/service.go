@@ -1,6 +1,6 @@
 // Package transactions runs two-phase commit for the transactions that span partitions.
 //
-// A transaction's home is the partition of its first mutation. The node that received it coordinates:
+// The node that received a transaction coordinates it, and chooses its home: the partition of its first mutation, or of a bounded increment.
 //
 //	prepare  all other partitions, side by side, evaluate their parts and lock their keys
 //	commit   the home evaluates and writes its part, and logs the decision; the caller is answered
@@ -12,8 +12,8 @@
 // attempt, which aborts it unless it has committed, and then release its locks.
 // A LockWaiter does so for the requests that meet a lock, and a Sweeper for the rest.
 //
-// The commit is an ordinary write with the caller's write ID and idempotency key, so only
-// one attempt can pass. All records get the highest version that a partition proposed.
+// The first partition's commit is an ordinary write with the caller's write ID and idempotency key, and its
+// prepare locks their result. So only one attempt can pass. All records get the highest version that a partition proposed.
 // An earlier transaction aborts a later one that blocks it at once, so waits form no cycle.
 // A blocked request goes before the prepares of later transactions, so neither a busy key nor slow transactions starve it.
 package transactions

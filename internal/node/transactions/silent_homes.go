@@ -25,7 +25,7 @@ func (s *sender) decideUnansweredCommit(attempt *pb.TxnAttempt, done func(*pb.Re
 
 // startIfHomeAnswers starts the first attempt of t, or rejects t.
 func startIfHomeAnswers(s *sender, t *transaction) {
-	home := t.parts[homeIndex].partition
+	home := t.parts[t.homeIndex].partition
 	shard := s.FindShard(home)
 	if !s.isSilentHome[shard] {
 		startAttempt(s, t)

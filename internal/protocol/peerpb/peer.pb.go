@@ -3830,11 +3830,13 @@ func (x *CaptureMessage) GetCommits() []*TxnCommit {
 }
 
 type TxnCommit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
-	IdLow         uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Time          *v1.TxnCommitTime      `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IdHigh  uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow   uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Time    *v1.TxnCommitTime      `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// Unset unless a participant needs it for an idempotency key, and the message has room.
+	Result        *v1.TxnResult `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3893,6 +3895,13 @@ func (x *TxnCommit) GetVersion() uint64 {
 func (x *TxnCommit) GetTime() *v1.TxnCommitTime {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *TxnCommit) GetResult() *v1.TxnResult {
+	if x != nil {
+		return x.Result
 	}
 	return nil
 }
@@ -4256,12 +4265,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"STEP_PAUSE\x10\x02\x12\x10\n" +
 	"\fSTEP_RELEASE\x10\x03\x12\r\n" +
 	"\tSTEP_SAVE\x10\x04\x12\x10\n" +
-	"\fSTEP_DISCARD\x10\x05\"\x84\x01\n" +
+	"\fSTEP_DISCARD\x10\x05\"\xb3\x01\n" +
 	"\tTxnCommit\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12-\n" +
-	"\x04time\x18\x04 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\x04time*~\n" +
+	"\x04time\x18\x04 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\x04time\x12-\n" +
+	"\x06result\x18\x05 \x01(\v2\x15.splitkv.v1.TxnResultR\x06result*~\n" +
 	"\fSnapshotPace\x12\x1d\n" +
 	"\x19SNAPSHOT_PACE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_PACE_SLOWER\x10\x01\x12\x18\n" +
@@ -4339,6 +4349,7 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*v1.SplitShardResponse)(nil), // 53: splitkv.v1.SplitShardResponse
 	(*v1.GetNodeResponse)(nil),    // 54: splitkv.v1.GetNodeResponse
 	(*v1.TxnCommitTime)(nil),      // 55: splitkv.v1.TxnCommitTime
+	(*v1.TxnResult)(nil),          // 56: splitkv.v1.TxnResult
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	6,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -4404,11 +4415,12 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	52, // 60: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
 	43, // 61: splitkv.peer.v1.CaptureMessage.commits:type_name -> splitkv.peer.v1.TxnCommit
 	55, // 62: splitkv.peer.v1.TxnCommit.time:type_name -> splitkv.v1.TxnCommitTime
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	56, // 63: splitkv.peer.v1.TxnCommit.result:type_name -> splitkv.v1.TxnResult
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

@@ -31,6 +31,7 @@ const (
 	// The key was only read.
 	TxnLock_MODE_SHARED TxnLock_Mode = 0
 	// The key gets delta added, and others may reserve increments too. value is the counter that the prepare returned.
+	// Only before cluster version 4.
 	TxnLock_MODE_RESERVED TxnLock_Mode = 1
 	// The key gets value, and expires_at_micros or ttl_ms.
 	TxnLock_MODE_PUT    TxnLock_Mode = 2
@@ -903,8 +904,10 @@ type TxnIntent struct {
 	UnansweredVersionCount uint64 `protobuf:"varint,320,opt,name=unanswered_version_count,json=unansweredVersionCount,proto3" json:"unanswered_version_count,omitempty"`
 	// If set, the home evaluates no commit of the attempt after this time. Cluster version 4.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,5,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Cluster version 4.
+	ResultLock    *v1.TxnResultLock `protobuf:"bytes,6,opt,name=result_lock,json=resultLock,proto3" json:"result_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnIntent) Reset() {
@@ -979,6 +982,13 @@ func (x *TxnIntent) GetCommitDeadlineMicros() int64 {
 	return 0
 }
 
+func (x *TxnIntent) GetResultLock() *v1.TxnResultLock {
+	if x != nil {
+		return x.ResultLock
+	}
+	return nil
+}
+
 type TxnLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -990,9 +1000,7 @@ type TxnLock struct {
 	Min             *int64 `protobuf:"zigzag64,6,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max             *int64 `protobuf:"zigzag64,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	// It counts from the commit's ttl_base_micros. Cluster version 4.
-	TtlMs uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	// With MODE_RESERVED: the result has value, so no other increment may run while the attempt can still commit. Cluster version 4.
-	IsExact       bool `protobuf:"varint,9,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	TtlMs         uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,13 +1091,6 @@ func (x *TxnLock) GetTtlMs() uint64 {
 	return 0
 }
 
-func (x *TxnLock) GetIsExact() bool {
-	if x != nil {
-		return x.IsExact
-	}
-	return false
-}
-
 type TxnDecision struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *v1.TxnAttempt         `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1097,7 +1098,9 @@ type TxnDecision struct {
 	CommitVersion uint64               `protobuf:"varint,2,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
 	Participants  []*v1.TxnParticipant `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
 	// Unset if both its times are zero.
-	CommitTime    *v1.TxnCommitTime `protobuf:"bytes,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	CommitTime *v1.TxnCommitTime `protobuf:"bytes,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// Set if a participant stores_result. Cluster version 4.
+	Result        *v1.TxnResult `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1159,13 @@ func (x *TxnDecision) GetParticipants() []*v1.TxnParticipant {
 func (x *TxnDecision) GetCommitTime() *v1.TxnCommitTime {
 	if x != nil {
 		return x.CommitTime
+	}
+	return nil
+}
+
+func (x *TxnDecision) GetResult() *v1.TxnResult {
+	if x != nil {
+		return x.Result
 	}
 	return nil
 }
@@ -2061,10 +2071,8 @@ func (x *PeerEpoch) GetIsMonotonic() bool {
 type PostponedWrite_Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its version is zero for a deletion.
-	Record   *v1.Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	IsExpiry bool       `protobuf:"varint,2,opt,name=is_expiry,json=isExpiry,proto3" json:"is_expiry,omitempty"`
-	// Set for a reserved increment.
-	ReservedDelta *int64 `protobuf:"zigzag64,3,opt,name=reserved_delta,json=reservedDelta,proto3,oneof" json:"reserved_delta,omitempty"`
+	Record        *v1.Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	IsExpiry      bool       `protobuf:"varint,2,opt,name=is_expiry,json=isExpiry,proto3" json:"is_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2111,13 +2119,6 @@ func (x *PostponedWrite_Event) GetIsExpiry() bool {
 		return x.IsExpiry
 	}
 	return false
-}
-
-func (x *PostponedWrite_Event) GetReservedDelta() int64 {
-	if x != nil && x.ReservedDelta != nil {
-		return *x.ReservedDelta
-	}
-	return 0
 }
 
 type RecoveryFence_Shard struct {
@@ -2212,19 +2213,17 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"writeGuard\x12D\n" +
 	"\rundone_writes\x18\x9a\x02 \x01(\v2\x1e.splitkv.state.v1.UndoneWritesR\fundoneWrites\x12J\n" +
 	"\x0fpostponed_write\x18\xde\x02 \x01(\v2 .splitkv.state.v1.PostponedWriteR\x0epostponedWrite\x12.\n" +
-	"\x12reported_partition\x18\xdf\x02 \x01(\fR\x11reportedPartition\"\xb1\x03\n" +
+	"\x12reported_partition\x18\xdf\x02 \x01(\fR\x11reportedPartition\"\xf7\x02\n" +
 	"\x0ePostponedWrite\x12>\n" +
 	"\x06events\x18\x01 \x03(\v2&.splitkv.state.v1.PostponedWrite.EventR\x06events\x12'\n" +
 	"\x0fthrough_version\x18\x02 \x01(\x04R\x0ethroughVersion\x12&\n" +
 	"\x0flog_time_micros\x18\x03 \x01(\x10R\rlogTimeMicros\x12%\n" +
 	"\x0eintent_version\x18\x04 \x01(\x04R\rintentVersion\x12,\n" +
 	"\x12settle_time_micros\x18\x05 \x01(\x10R\x10settleTimeMicros\x12'\n" +
-	"\x0fearliest_micros\x18\x06 \x01(\x10R\x0eearliestMicros\x1a\x8f\x01\n" +
+	"\x0fearliest_micros\x18\x06 \x01(\x10R\x0eearliestMicros\x1aV\n" +
 	"\x05Event\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.splitkv.v1.RecordR\x06record\x12\x1b\n" +
-	"\tis_expiry\x18\x02 \x01(\bR\bisExpiry\x12*\n" +
-	"\x0ereserved_delta\x18\x03 \x01(\x12H\x00R\rreservedDelta\x88\x01\x01B\x11\n" +
-	"\x0f_reserved_delta\"r\n" +
+	"\tis_expiry\x18\x02 \x01(\bR\bisExpiryJ\x04\b\x03\x10\x04\"r\n" +
 	"\n" +
 	"WriteGuard\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -2245,14 +2244,16 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\xa1\x02\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xdd\x02\n" +
 	"\tTxnIntent\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05locks\x18\x03 \x03(\v2\x19.splitkv.state.v1.TxnLockR\x05locks\x12&\n" +
 	"\x0flog_time_micros\x18\x04 \x01(\x10R\rlogTimeMicros\x129\n" +
 	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\x124\n" +
-	"\x16commit_deadline_micros\x18\x05 \x01(\x10R\x14commitDeadlineMicros\"\xe2\x02\n" +
+	"\x16commit_deadline_micros\x18\x05 \x01(\x10R\x14commitDeadlineMicros\x12:\n" +
+	"\vresult_lock\x18\x06 \x01(\v2\x19.splitkv.v1.TxnResultLockR\n" +
+	"resultLock\"\xcd\x02\n" +
 	"\aTxnLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +
@@ -2261,21 +2262,22 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05delta\x18\x05 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x03min\x18\x06 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01\x12\x15\n" +
-	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\x12\x19\n" +
-	"\bis_exact\x18\t \x01(\bR\aisExact\"I\n" +
+	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\"I\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_SHARED\x10\x00\x12\x11\n" +
 	"\rMODE_RESERVED\x10\x01\x12\f\n" +
 	"\bMODE_PUT\x10\x02\x12\x0f\n" +
 	"\vMODE_DELETE\x10\x03B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xe2\x01\n" +
+	"\x04_maxJ\x04\b\t\x10\n" +
+	"\"\x91\x02\n" +
 	"\vTxnDecision\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
 	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12:\n" +
 	"\vcommit_time\x18\x04 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
-	"commitTime\"\x9b\x04\n" +
+	"commitTime\x12-\n" +
+	"\x06result\x18\x05 \x01(\v2\x15.splitkv.v1.TxnResultR\x06result\"\x9b\x04\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -2427,11 +2429,13 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*v1.RestoreFence)(nil),       // 28: splitkv.v1.RestoreFence
 	(*v1.TxnLink)(nil),            // 29: splitkv.v1.TxnLink
 	(*v1.TxnAttempt)(nil),         // 30: splitkv.v1.TxnAttempt
-	(*v1.TxnParticipant)(nil),     // 31: splitkv.v1.TxnParticipant
-	(*v1.TxnCommitTime)(nil),      // 32: splitkv.v1.TxnCommitTime
-	(*v1.SetCopyRateRequest)(nil), // 33: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 34: splitkv.state.v1.RetainedLog
-	(*v1.Record)(nil),             // 35: splitkv.v1.Record
+	(*v1.TxnResultLock)(nil),      // 31: splitkv.v1.TxnResultLock
+	(*v1.TxnParticipant)(nil),     // 32: splitkv.v1.TxnParticipant
+	(*v1.TxnCommitTime)(nil),      // 33: splitkv.v1.TxnCommitTime
+	(*v1.TxnResult)(nil),          // 34: splitkv.v1.TxnResult
+	(*v1.SetCopyRateRequest)(nil), // 35: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 36: splitkv.state.v1.RetainedLog
+	(*v1.Record)(nil),             // 37: splitkv.v1.Record
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	24, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
@@ -2453,31 +2457,33 @@ var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
 	29, // 16: splitkv.state.v1.UndoneWrites.home_versions:type_name -> splitkv.v1.TxnLink
 	30, // 17: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
 	11, // 18: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	0,  // 19: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	30, // 20: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	31, // 21: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	32, // 22: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	25, // 23: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	14, // 24: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	15, // 25: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	24, // 26: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	33, // 27: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	26, // 28: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	27, // 29: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 30: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	24, // 31: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 32: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	34, // 33: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	21, // 34: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	20, // 35: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	19, // 36: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	23, // 37: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
-	35, // 38: splitkv.state.v1.PostponedWrite.Event.record:type_name -> splitkv.v1.Record
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 19: splitkv.state.v1.TxnIntent.result_lock:type_name -> splitkv.v1.TxnResultLock
+	0,  // 20: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
+	30, // 21: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	32, // 22: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	33, // 23: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	34, // 24: splitkv.state.v1.TxnDecision.result:type_name -> splitkv.v1.TxnResult
+	25, // 25: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	14, // 26: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	15, // 27: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	24, // 28: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	35, // 29: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	26, // 30: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	27, // 31: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 32: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	24, // 33: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 34: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	36, // 35: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	21, // 36: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	20, // 37: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	19, // 38: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	23, // 39: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	37, // 40: splitkv.state.v1.PostponedWrite.Event.record:type_name -> splitkv.v1.Record
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -2498,7 +2504,6 @@ func file_internal_protocol_statepb_state_proto_init() {
 		(*Control_ArchivePosition)(nil),
 		(*Control_KeepStart)(nil),
 	}
-	file_internal_protocol_statepb_state_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -177,10 +177,6 @@ func (m *PostponedWrite_Event) CloneVT() *PostponedWrite_Event {
 			r.Record = proto.Clone(rhs).(*v1.Record)
 		}
 	}
-	if rhs := m.ReservedDelta; rhs != nil {
-		tmpVal := *rhs
-		r.ReservedDelta = &tmpVal
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -336,6 +332,13 @@ func (m *TxnIntent) CloneVT() *TxnIntent {
 		}
 		r.Locks = tmpContainer
 	}
+	if rhs := m.ResultLock; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.TxnResultLock }); ok {
+			r.ResultLock = vtpb.CloneVT()
+		} else {
+			r.ResultLock = proto.Clone(rhs).(*v1.TxnResultLock)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -356,7 +359,6 @@ func (m *TxnLock) CloneVT() *TxnLock {
 	r.ExpiresAtMicros = m.ExpiresAtMicros
 	r.Delta = m.Delta
 	r.TtlMs = m.TtlMs
-	r.IsExact = m.IsExact
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -415,6 +417,13 @@ func (m *TxnDecision) CloneVT() *TxnDecision {
 			r.CommitTime = vtpb.CloneVT()
 		} else {
 			r.CommitTime = proto.Clone(rhs).(*v1.TxnCommitTime)
+		}
+	}
+	if rhs := m.Result; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.TxnResult }); ok {
+			r.Result = vtpb.CloneVT()
+		} else {
+			r.Result = proto.Clone(rhs).(*v1.TxnResult)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -979,9 +988,6 @@ func (this *PostponedWrite_Event) EqualVT(that *PostponedWrite_Event) bool {
 	if this.IsExpiry != that.IsExpiry {
 		return false
 	}
-	if p, q := this.ReservedDelta, that.ReservedDelta; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1190,6 +1196,13 @@ func (this *TxnIntent) EqualVT(that *TxnIntent) bool {
 	if this.CommitDeadlineMicros != that.CommitDeadlineMicros {
 		return false
 	}
+	if equal, ok := interface{}(this.ResultLock).(interface{ EqualVT(*v1.TxnResultLock) bool }); ok {
+		if !equal.EqualVT(that.ResultLock) {
+			return false
+		}
+	} else if !proto.Equal(this.ResultLock, that.ResultLock) {
+		return false
+	}
 	if this.UnansweredVersionCount != that.UnansweredVersionCount {
 		return false
 	}
@@ -1231,9 +1244,6 @@ func (this *TxnLock) EqualVT(that *TxnLock) bool {
 		return false
 	}
 	if this.TtlMs != that.TtlMs {
-		return false
-	}
-	if this.IsExact != that.IsExact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1288,6 +1298,13 @@ func (this *TxnDecision) EqualVT(that *TxnDecision) bool {
 			return false
 		}
 	} else if !proto.Equal(this.CommitTime, that.CommitTime) {
+		return false
+	}
+	if equal, ok := interface{}(this.Result).(interface{ EqualVT(*v1.TxnResult) bool }); ok {
+		if !equal.EqualVT(that.Result) {
+			return false
+		}
+	} else if !proto.Equal(this.Result, that.Result) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2372,11 +2389,6 @@ func (m *PostponedWrite_Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReservedDelta != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.ReservedDelta)<<1)^uint64((*m.ReservedDelta>>63))))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.IsExpiry {
 		i--
 		if m.IsExpiry {
@@ -2737,6 +2749,28 @@ func (m *TxnIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ResultLock != nil {
+		if vtmsg, ok := interface{}(m.ResultLock).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ResultLock)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.CommitDeadlineMicros != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitDeadlineMicros))
@@ -2821,16 +2855,6 @@ func (m *TxnLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsExact {
-		i--
-		if m.IsExact {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.TtlMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlMs))
 		i--
@@ -2907,6 +2931,28 @@ func (m *TxnDecision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Result != nil {
+		if vtmsg, ok := interface{}(m.Result).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Result)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.CommitTime != nil {
 		if vtmsg, ok := interface{}(m.CommitTime).(interface {
@@ -4108,9 +4154,6 @@ func (m *PostponedWrite_Event) SizeVT() (n int) {
 	if m.IsExpiry {
 		n += 2
 	}
-	if m.ReservedDelta != nil {
-		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.ReservedDelta))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4266,6 +4309,16 @@ func (m *TxnIntent) SizeVT() (n int) {
 	if m.CommitDeadlineMicros != 0 {
 		n += 9
 	}
+	if m.ResultLock != nil {
+		if size, ok := interface{}(m.ResultLock).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ResultLock)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.UnansweredVersionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredVersionCount))
 	}
@@ -4304,9 +4357,6 @@ func (m *TxnLock) SizeVT() (n int) {
 	}
 	if m.TtlMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TtlMs))
-	}
-	if m.IsExact {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4350,6 +4400,16 @@ func (m *TxnDecision) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.CommitTime)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Result != nil {
+		if size, ok := interface{}(m.Result).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Result)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5908,28 +5968,6 @@ func (m *PostponedWrite_Event) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpiry = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReservedDelta", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			v2 := int64(v)
-			m.ReservedDelta = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6761,6 +6799,50 @@ func (m *TxnIntent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultLock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ResultLock == nil {
+				m.ResultLock = &v1.TxnResultLock{}
+			}
+			if unmarshal, ok := interface{}(m.ResultLock).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ResultLock); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredVersionCount", wireType)
@@ -7021,26 +7103,6 @@ func (m *TxnLock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExact", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7237,6 +7299,50 @@ func (m *TxnDecision) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CommitTime); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Result", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Result == nil {
+				m.Result = &v1.TxnResult{}
+			}
+			if unmarshal, ok := interface{}(m.Result).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Result); err != nil {
 					return err
 				}
 			}
@@ -10455,28 +10561,6 @@ func (m *PostponedWrite_Event) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExpiry = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReservedDelta", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			v2 := int64(v)
-			m.ReservedDelta = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11293,6 +11377,50 @@ func (m *TxnIntent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CommitDeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultLock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ResultLock == nil {
+				m.ResultLock = &v1.TxnResultLock{}
+			}
+			if unmarshal, ok := interface{}(m.ResultLock).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ResultLock); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredVersionCount", wireType)
@@ -11547,26 +11675,6 @@ func (m *TxnLock) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExact", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11763,6 +11871,50 @@ func (m *TxnDecision) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CommitTime); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Result", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Result == nil {
+				m.Result = &v1.TxnResult{}
+			}
+			if unmarshal, ok := interface{}(m.Result).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Result); err != nil {
 					return err
 				}
 			}

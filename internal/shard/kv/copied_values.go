@@ -13,7 +13,7 @@ const maxLargeKeyCount = 1024
 // EstimateCopiedBytes returns the size of the stored values that write would log if it were evaluated next: those
 // that it gets or whose TTL it changes, or that of its idempotency key's conflict. It omits the copies that a rate limit bounds.
 func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
-	if !write.copiesValue && (write.idempotency == nil || write.request.Txn == nil) || e.isReplay(write) {
+	if !write.copiesValue && (write.idempotency == nil || write.request.GetTxn() == nil) || e.isReplay(write) {
 		return 0
 	}
 	current := Write{PreparedWrite: write.PreparedWrite, operands: slices.Grow(e.staged[:0], len(write.operands))[:len(write.operands)]}
@@ -82,7 +82,7 @@ func (e *Evaluator) isReplay(write *Write) bool {
 }
 
 func (e *Evaluator) estimateConflictBytes(write *Write, conflict *pb.Record) int {
-	if write.idempotency == nil {
+	if write.idempotency == nil || write.request == nil {
 		return 0
 	}
 	valueRow := e.getValueRow(write, getValueRowKey(conflict, checksumValue(conflict.Value)))

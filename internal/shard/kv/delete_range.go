@@ -31,6 +31,10 @@ func (e *Evaluator) evaluateDeleteRange(write *Write, response *pb.Response) err
 	if write.id.sequence != 0 && e.refuseWriteID(write, false, response) {
 		return nil
 	}
+	if response.Failure = e.checkResultLocks(write); response.Failure != nil {
+		setRefusalOutcome(write.id.isInDoubt, response)
+		return nil
+	}
 	err := e.evaluateIdempotent(write, response)
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		setRefusalOutcome(write.id.isInDoubt, response)

@@ -71,7 +71,6 @@ type Evaluator struct {
 	clusterVersion ids.ClusterVersion
 	retries        *RetryTable
 	txns           *txntable.Table
-	contentions    contentionTable
 	lockMemory     lockMemory
 	// largeKeys has some of the keys whose values were large when a write last copied them.
 	largeKeys map[keyHash]bool
@@ -118,8 +117,6 @@ type Evaluator struct {
 	defersRecords bool
 	// postponed takes the events of the write that is being evaluated, unless it is nil.
 	postponed *statepb.PostponedWrite
-	// reservedLocks has the reservations with which that write has incremented.
-	reservedLocks []*statepb.TxnLock
 }
 
 // NewEvaluator returns an Evaluator for the leader of term.
@@ -189,7 +186,7 @@ func (e *Evaluator) FinishEntry(control []byte) []byte { return e.entry.finish(c
 
 // Trim frees the buffers that a burst of writes has grown.
 func (e *Evaluator) Trim() {
-	e.contentions, e.largeKeys = nil, nil
+	e.largeKeys = nil
 	e.entry.effects, e.entry.results, e.staged, e.conflictValues.index = nil, nil, nil, nil
 	if e.records.isEmpty() {
 		e.records = newOverlay()
@@ -227,7 +224,12 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 			return nil
 		}
 	}
-	if failure := e.checkOrderBeforeEvaluation(write); failure != nil {
+	if e.refuseResultLock(write, response) {
+		return nil
+	}
+	if failure := e.checkResultLocks(write); failure != nil {
+		response.Failure = failure
+	} else if failure := e.checkOrderBeforeEvaluation(write); failure != nil {
 		response.Failure = failure
 	} else if !e.logReplacedExpiries(write) {
 		response.Failure = staleExpiries
@@ -244,11 +246,16 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	// A rejection holds only for its attempt, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
 	if id.sequence != 0 && (response.Outcome != pb.Outcome_OUTCOME_REJECTED || id.isInDoubt) {
-		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(write, response)}
-		e.retries.add(id.client, id.watermark, stored)
-		e.entry.addResult(id.client, id.watermark, stored)
+		e.storeRetryResult(write, response)
 	}
 	return nil
+}
+
+func (e *Evaluator) storeRetryResult(write *Write, response *pb.Response) {
+	id := &write.id
+	stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(write, response)}
+	e.retries.add(id.client, id.watermark, stored)
+	e.entry.addResult(id.client, id.watermark, stored)
 }
 
 // isPostponed reports whether the write may succeed later, so that failure must not be stored as its result.

@@ -184,6 +184,8 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 	// An oversized transaction may still have a stored result to replay.
 	if txn := write.request.GetTxn(); txn != nil {
 		write.idempotency = newIdempotencyRow(txn)
+	} else if idempotencyKey := write.phase.GetResultLock().GetIdempotencyKey(); len(idempotencyKey) > 0 {
+		write.idempotency = &idempotencyRow{hashedKey: getIdempotencyRowKey(write.getFirstKey(), idempotencyKey)}
 	} else if session := write.request.GetLoad().GetSession(); session != nil {
 		write.idempotency = newReceiptRow(session)
 	} else if mark := write.request.GetLoad().GetMark(); mark != nil {
@@ -219,9 +221,13 @@ func newIdempotencyRow(txn *pb.TxnRequest) *idempotencyRow {
 		fingerprint, normalized = txn.ComputeFingerprint(), txn.ComputeNormalizedFingerprint()
 	}
 	return &idempotencyRow{
-		hashedKey:   hashKey(keys.AppendIdempotencyKey(nil, keys.Partition(txn.Mutations[0].Key), txn.IdempotencyKey)),
+		hashedKey:   getIdempotencyRowKey(txn.Mutations[0].Key, txn.IdempotencyKey),
 		fingerprint: fingerprint, normalizedFingerprint: normalized,
 	}
+}
+
+func getIdempotencyRowKey(firstKey, idempotencyKey []byte) hashedKey {
+	return hashKey(keys.AppendIdempotencyKey(nil, keys.Partition(firstKey), idempotencyKey))
 }
 
 // matchesFingerprint reports whether the same request has stored value. Earlier releases do not normalize.

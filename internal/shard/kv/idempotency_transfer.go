@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -14,8 +13,8 @@ import (
 const fingerprintBytes = pb.FingerprintBytes
 
 // maxIdempotencyRowBytes bounds what a transaction can store: a conflict with the largest
-// record, or as many bytes in the records of its gets, each with a version and an expiry.
-const maxIdempotencyRowBytes = pb.MaxTxnReadBytes + 8<<10
+// record, or as many bytes in the records of its gets, each with a version and an expiry, and the name of its home.
+const maxIdempotencyRowBytes = pb.MaxTxnReadBytes + 8<<10 + pb.MaxKeyBytes
 
 // ScanIdempotencyResults visits, in order, the unexpired results of the
 // partitions from start, a partition boundary, to the end of the shard. Among them are those of encodeUndoneWrites.
@@ -36,11 +35,9 @@ func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.Idempo
 }
 
 func (s *ShardReader) scanStoredResults(scanned keys.Range, visit func(*pb.IdempotencyResult) (more bool)) error {
-	var decodeErr error
-	err := s.Reader.Source.Scan(scanned.IdempotencySpan(), func(storeKey, row []byte) bool {
-		var stored record
-		if stored, decodeErr = decodeRecord(row); decodeErr != nil || stored.isExpired(s.Reader.LogTime) {
-			return decodeErr == nil
+	return s.scanIdempotencyRows(scanned.IdempotencySpan(), func(storeKey []byte, stored record) bool {
+		if stored.isExpired(s.Reader.LogTime) {
+			return true
 		}
 		if stored.expiry == loadRowExpiry {
 			return true // An import does not continue in another cluster.
@@ -54,7 +51,6 @@ func (s *ShardReader) scanStoredResults(scanned keys.Range, visit func(*pb.Idemp
 			ExpiresAtMicros: int64(stored.expiry),
 		})
 	})
-	return cmp.Or(err, decodeErr)
 }
 
 // loadIdempotencyResults stores the prefix of results that the shard owns.

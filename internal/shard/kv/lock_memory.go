@@ -8,7 +8,8 @@ import (
 
 // A lock holds the value that its release will write, which a small request can copy from a stored record. Only a
 // prepare can be refused, and only by its leader. So a leader counts the tables of all its node's replicas, and its own
-// twice, which leaves headroom for the followers. Commits and resolutions are never refused here, since they free locks.
+// twice, which leaves headroom for the followers. Resolutions are never refused here, since they free locks,
+// and a commit only if its decision would hold a large result.
 
 // A table below minLimitedTableBytes takes small intents whatever the other shards hold.
 const minLimitedTableBytes = 256 << 10
@@ -25,20 +26,29 @@ func (e *Evaluator) chargeLocks() {
 	}
 }
 
-// hasRoomForStaged reports whether the prepare may lock. Small intents can overdraw the pool by half, so large ones cannot lock them out.
+// hasRoomForStaged reports whether the prepare may lock.
 func (e *Evaluator) hasRoomForStaged(prepare *Write) bool {
-	if e.lockMemory.pool == nil {
-		return true
-	}
-	usedBytes, limitBytes := e.lockMemory.pool.GetUsage()
-	if usedBytes < limitBytes {
-		return true
-	}
 	byteCount := 0
 	for index, staged := range e.staged {
 		if m := &prepare.mutations[index]; m.kind != pb.Mutation_KIND_GET {
 			byteCount += len(m.key) + len(staged.value)
 		}
 	}
-	return byteCount < admission.MinLargeWriteBytes && (usedBytes < limitBytes/2*3 || e.txns.GetStats().ByteCount < minLimitedTableBytes)
+	return e.hasLockRoom(byteCount)
+}
+
+// hasRoomForResult reports whether the decision of commit may hold the records of all the transaction's gets.
+func (e *Evaluator) hasRoomForResult(commit *Write, response *pb.Response) bool {
+	byteCount := pb.CountRecordBytes(response.Records) + pb.CountRecordBytes(commit.phase.Prepared.GetRecords())
+	return byteCount < admission.MinLargeWriteBytes || e.hasLockRoom(byteCount)
+}
+
+// hasLockRoom lets small intents overdraw the pool by half, so that large ones cannot lock them out.
+func (e *Evaluator) hasLockRoom(byteCount int) bool {
+	if e.lockMemory.pool == nil {
+		return true
+	}
+	usedBytes, limitBytes := e.lockMemory.pool.GetUsage()
+	return usedBytes < limitBytes ||
+		byteCount < admission.MinLargeWriteBytes && (usedBytes < limitBytes/2*3 || e.txns.GetStats().ByteCount < minLimitedTableBytes)
 }

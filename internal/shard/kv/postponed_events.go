@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"strconv"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -63,13 +62,6 @@ func (b *entryBuilder) setNextScope(scope effectScope) {
 	b.effects = binary.AppendUvarint(b.effects, uint64(scope))
 }
 
-// notePostponedLock follows the write of the key of lock, which may be nil.
-func (e *Evaluator) notePostponedLock(lock *statepb.TxnLock) {
-	if e.postponed != nil && lock.GetMode() == statepb.TxnLock_MODE_RESERVED {
-		e.reservedLocks = append(e.reservedLocks, lock)
-	}
-}
-
 func (e *Evaluator) notePostponedRelease(intent *statepb.TxnIntent) {
 	if write := e.postponed; write != nil {
 		write.IntentVersion, write.SettleTimeMicros = intent.Version, int64(txntable.GetSettleTime(intent))
@@ -80,17 +72,7 @@ func (e *Evaluator) notePostponedRelease(intent *statepb.TxnIntent) {
 // logPostponedWrite follows the last effect of each write.
 func (e *Evaluator) logPostponedWrite() {
 	write := e.postponed
-	if write == nil {
-		return
-	}
-	for _, event := range write.Events {
-		for _, lock := range e.reservedLocks {
-			if bytes.Equal(lock.Key, event.Record.Key) && !event.IsExpiry {
-				event.ReservedDelta = new(lock.Delta)
-			}
-		}
-	}
-	if e.postponed, e.reservedLocks = nil, nil; len(write.Events) > 0 {
+	if e.postponed = nil; len(write.GetEvents()) > 0 {
 		e.logTxnChange(&statepb.TxnChange{PostponedWrite: write})
 	}
 }
@@ -101,14 +83,9 @@ func (e *Evaluator) reportPostponedWrites(key []byte) {
 	if !e.txns.HasPostponedWrites(partition) || len(e.txns.FindPostponingIntents(partition, e.entry.LogTime)) > 0 {
 		return
 	}
-	logged := e.txns.ListPostponedWrites(partition)
-	counters := newCounterHistories(logged)
-	for _, write := range sortPostponedWrites(logged) {
+	for _, write := range sortPostponedWrites(e.txns.ListPostponedWrites(partition)) {
 		for _, event := range write.Events {
 			reported := record{ids.Version(event.Record.Version), ids.Timestamp(event.Record.ExpiresAtMicros), event.Record.Value}
-			if event.ReservedDelta != nil {
-				reported = counters[string(event.Record.Key)].takeNext(*event.ReservedDelta)
-			}
 			e.storeKey = keys.AppendRecordKey(e.storeKey[:0], event.Record.Key)
 			if e.entry.setNextScope(scopeWatch); event.IsExpiry {
 				e.entry.addExpiry(e.storeKey, reported)
@@ -136,36 +113,4 @@ func sortPostponedWrites(logged []*statepb.PostponedWrite) (sorted []*statepb.Po
 		sorted = slices.Insert(sorted, index, write)
 	}
 	return sorted
-}
-
-// counterHistory gives the reserved increments of one key the values that they have in the reported order. Each keeps
-// the version of its position. Increments change positions only among those whose reservations overlap, so no request
-// has read the values between them, and the last of those has the stored record.
-type counterHistory struct {
-	logged []*statepb.PostponedWrite_Event
-	// offset is the sum of the deltas that were taken, less that of as many logged ones.
-	offset int64
-}
-
-func newCounterHistories(logged []*statepb.PostponedWrite) map[string]*counterHistory {
-	histories := map[string]*counterHistory{}
-	for _, write := range logged {
-		for _, event := range write.Events {
-			if key := string(event.Record.Key); event.ReservedDelta != nil {
-				if histories[key] == nil {
-					histories[key] = &counterHistory{}
-				}
-				histories[key].logged = append(histories[key].logged, event)
-			}
-		}
-	}
-	return histories
-}
-
-func (h *counterHistory) takeNext(delta int64) record {
-	next := h.logged[0]
-	h.logged, h.offset = h.logged[1:], h.offset+delta-*next.ReservedDelta
-	stored := record{version: ids.Version(next.Record.Version), value: next.Record.Value}
-	value, _ := stored.parseCounter()
-	return record{version: stored.version, value: strconv.AppendInt(nil, value+h.offset, 10)}
 }

@@ -52,7 +52,7 @@ func (e *Evaluator) findSharedValue(read *pb.Record, deadline ids.Timestamp) uin
 // checkReadRoom returns nil if the retry table can keep the records of write's gets.
 // They may fill half of it, so that they alone cause the refusal of no other write.
 func (e *Evaluator) checkReadRoom(write *Write, reads ...[]*pb.Record) *pb.Failure {
-	if write.id.sequence == 0 || e.maxRetryBytes == 0 || e.retries.ownBytes <= e.maxRetryBytes/2 {
+	if write.id.sequence == 0 || !e.isReadRoomUsed() {
 		return nil
 	}
 	addedBytes := 0
@@ -70,6 +70,10 @@ func (e *Evaluator) checkReadRoom(write *Write, reads ...[]*pb.Record) *pb.Failu
 		return noRoomForReads
 	}
 	return nil
+}
+
+func (e *Evaluator) isReadRoomUsed() bool {
+	return e.maxRetryBytes > 0 && e.retries.ownBytes > e.maxRetryBytes/2
 }
 
 // newReadResult is newResult for a response with records.

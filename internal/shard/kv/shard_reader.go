@@ -31,6 +31,8 @@ type ShardReader struct {
 
 	// locked replaces the stored records of the locked user keys.
 	locked map[string]record
+	// lockedResults ascend.
+	lockedResults []lockedResult
 }
 
 // HasEarlierIntent reports whether the snapshot still has one of the intents of earlier, other than those that lostShards decide.
@@ -48,6 +50,7 @@ func (s *ShardReader) HasEarlierIntent(earlier *txntable.Table, lostShards []*pb
 // would. A record under another lock stays as its prepare saw it, because its expiry waits for the release.
 func (s *ShardReader) CommitIntents(commits map[pb.TxnAttemptID]pb.TxnCommit) (err error) {
 	s.locked = map[string]record{}
+	s.CommitResults(s.Reader.Locks, commits)
 	// LastVersion stays the shard's own counter, because the link of each later transaction must exceed it.
 	f, lastVersion := fetcher{source: s.Reader.Source}, s.LastVersion
 	for intent := range s.Reader.Locks.Intents {

@@ -16,7 +16,7 @@ import (
 // not pass on the fields with which an evaluator instructs a node, such as txn_state.
 
 // storedResultFields has the fields of pb.Response that the result of an idempotency key can have.
-var storedResultFields = listResponseFields("id", "outcome", "version", "counters", "current", "failure", "records", "remainder", "conflict_index")
+var storedResultFields = listResponseFields("id", "outcome", "version", "counters", "current", "failure", "records", "remainder", "conflict_index", "txn_home")
 
 func listResponseFields(names ...protoreflect.Name) map[protowire.Number]bool {
 	fields, numbers := (&pb.Response{}).ProtoReflect().Descriptor().Fields(), map[protowire.Number]bool{}

@@ -16,6 +16,7 @@ import (
 // A transaction across partitions first prepares every partition but its home. Its commit is then an ordinary
 // transaction of the home, with the caller's write ID and idempotency key, which also logs the decision.
 // So the rules that make one write exactly-once let at most one attempt commit, and keep the whole result.
+// If the home is not the first partition, that has a result lock instead; see result_locks.go.
 
 const (
 	// maxTxnTableBytes bounds what each flush stores and each split divides. One large intent can pass it.
@@ -63,7 +64,7 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 	reservations := e.stagePhase(write, response)
 	switch {
 	case response.Outcome != pb.Outcome_OUTCOME_APPLIED:
-	case phase.Kind == pb.TxnPhase_KIND_PREPARE && !e.hasRoomForStaged(write):
+	case phase.Kind == pb.TxnPhase_KIND_PREPARE && !e.hasRoomForStaged(write), phase.HasParticipantResult() && !e.hasRoomForResult(write, response):
 		setRejection(txnTableFull, response)
 	case phase.Kind == pb.TxnPhase_KIND_PREPARE:
 		e.lockStaged(write, reservations, response)
@@ -86,6 +87,8 @@ func (e *Evaluator) checkAttempt(write *Write) *pb.Failure {
 		return attemptAborted
 	case e.txns.GetStats().ByteCount >= maxTxnTableBytes:
 		return txnTableFull
+	case len(write.phase.Fingerprint) > 0 && write.phase.HasParticipantResult(): // A recovery of the home may have lost the commit of that key.
+		return e.checkNewIdempotencyKey()
 	}
 	return nil
 }
@@ -151,18 +154,15 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	for index, key := range write.listOperandKeys() {
 		addLock(key.key, statepb.TxnLock_MODE_SHARED, nil, e.getRecord(key, &write.operands[index]).expiry)
 	}
-	isWatched := len(write.watched) > 0 && write.changesRecords()
-	if write.phase.AcceptsCommitDeadline && (isWatched || slices.ContainsFunc(intent.Locks, (*statepb.TxnLock).GetIsExact)) {
+	if intent.ResultLock = write.phase.ResultLock; intent.ResultLock.GetWriteId() != nil {
+		response.LacksReadRoom = e.isReadRoomUsed()
+	}
+	if write.phase.AcceptsCommitDeadline && len(write.watched) > 0 && write.changesRecords() {
 		intent.CommitDeadlineMicros = int64(e.entry.LogTime.Add(txntable.CommitTimeout))
 	}
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
 	response.CommitDeadlineMicros = intent.CommitDeadlineMicros
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
-	for _, lock := range intent.Locks {
-		if lock.IsExact {
-			response.Participant.ExactCounterKeys = append(response.Participant.ExactCounterKeys, lock.Key)
-		}
-	}
 	response.IntentBytes, response.CommitTime = uint32(intent.SizeVT()), e.newCommitTime(write)
 }
 
@@ -181,22 +181,9 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 				staged.version = version
 			}
 			e.putRecord(m.hashedKey, staged)
-			e.notePostponedLock(reservations[index])
 		}
 	}
-	// Shared locks need no decision: a commit releases them as an abort does.
-	if len(phase.Participants) > 0 {
-		e.logTxnChange(&statepb.TxnChange{
-			Decision: &statepb.TxnDecision{
-				Attempt: phase.Attempt, CommitVersion: uint64(version), CommitTime: e.newCommitTime(write), Participants: phase.Participants,
-			},
-			LinkVersion: uint64(version),
-		})
-	}
 	response.Counters = insertElements(response.Counters, phase.Prepared.GetCounters(), phase.CounterIndexes)
-	if e.clusterVersion.Allows(ids.FeatureWithheldCounters) {
-		response.Counters = response.Counters[:countExactCounters(write, reservations, len(response.Counters))]
-	}
 	response.Records = insertElements(response.Records, phase.Prepared.GetRecords(), phase.RecordIndexes)
 	for index, read := range response.Records {
 		if read.Version == pendingVersion { // The request may own read.
@@ -204,6 +191,14 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 			response.Records[index] = record{version, expiry, read.Value}.toProto(read.Key)
 		}
 	}
+	if len(phase.Participants) == 0 { // Shared locks need no decision: a commit releases them as an abort does.
+		return
+	}
+	decision := &statepb.TxnDecision{Attempt: phase.Attempt, CommitVersion: uint64(version), CommitTime: e.newCommitTime(write), Participants: phase.Participants}
+	if phase.HasParticipantResult() {
+		decision.Result = (&pb.TxnResult{Counters: response.Counters, Records: response.Records}).CloneVT()
+	}
+	e.logTxnChange(&statepb.TxnChange{Decision: decision, LinkVersion: uint64(version)})
 }
 
 // GetDeadlineCommitIndex returns the index of the last entry that commits an attempt with a commit deadline, or zero.

@@ -75,10 +75,10 @@ func (e *Evaluator) releaseIntent(write *Write, intent *statepb.TxnIntent) *pb.F
 			}
 			if lock.Mode != statepb.TxnLock_MODE_SHARED {
 				e.putRecord(key, commitLock(lock, current, release.GetCommit(), &e.entry.LastVersion))
-				e.notePostponedLock(lock)
 				hasWritten = true
 			}
 		}
+		e.storeLockedResult(write.request, intent)
 	}
 	change := &statepb.TxnChange{Release: txntable.NewReference(intent.Attempt, release.Participant.Key)}
 	if hasWritten { // The commit's version may precede a backup that lacks these writes.

@@ -22,6 +22,7 @@ func TestCommitStoresTTLBaseOfParticipant(t *testing.T) {
 	require.True(t, (&pb.Request{Txn: commit}).SummarizeWork().SetsTTL, "the commit must pass the clock gate")
 	committed := home.execute(commit).GetCommit()
 	decided := home.executeRequest(&pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}}).GetCommit()
+	committed.Result, decided.Result = nil, nil // No participant stores it.
 	require.Equal(t, committed, decided)
 
 	participant.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, decided)})

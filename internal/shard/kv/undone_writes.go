@@ -92,7 +92,7 @@ func (e *Evaluator) checkUndoneResult(write *Write, stored record, replayed *pb.
 	if (deletion != nil || write.phase != nil) && e.clusterVersion.Allows(ids.FeatureRestoreHistory) {
 		replayed.WrittenByMicros = writtenBy
 	}
-	return e.checkReplayedWrite(&pb.ReplayedWrite{Home: partition, Version: replayed.Version, WrittenByMicros: writtenBy}, written)
+	return e.checkReplayedWrite(&pb.ReplayedWrite{Home: replayed.GetReplayedHome(partition), Version: replayed.Version, WrittenByMicros: writtenBy}, written)
 }
 
 // checkReplayedWrite returns nil if no restore can have undone what replayed wrote to the shard's part of written.

@@ -28,7 +28,7 @@ type waitingRelease struct {
 
 // addWaitingRelease takes a write that has failed for the order.
 func (e *Evaluator) addWaitingRelease(write *Write, intent *statepb.TxnIntent) {
-	if intent.SizeVT() >= admission.MinLargeWriteBytes {
+	if intent.SizeVT()+write.request.Resolution.CommitResult.SizeVT() >= admission.MinLargeWriteBytes {
 		return
 	}
 	added := waitingRelease{intent: intent, request: &pb.Request{Resolution: write.request.Resolution.CloneVT(), Order: write.order.CloneVT()}, index: e.index}

@@ -13,7 +13,6 @@ import (
 func TestWaitingReleaseUsesNoStaleCounter(t *testing.T) {
 	for _, isOverlayReleased := range []bool{false, true} {
 		s := newTestShard(t)
-		s.evaluator.contentions = contentionTable{hashKey([]byte("p#counter")).hash: {endTime: s.now.Add(contentionPeriod)}}
 		prepareIncrement := func(delta int64) *pb.TxnResolution {
 			txn := newIncrement("p#counter", delta)
 			txn.Mutations[0].Min = new(int64(0))

@@ -48,7 +48,9 @@ func (b Blockers) NewFailure() *pb.Failure {
 
 // DescribeHolder returns what any node needs to resolve intent.
 func DescribeHolder(intent *statepb.TxnIntent) *pb.LockHolder {
-	participant := &pb.TxnParticipant{Key: intent.Locks[0].Key}
+	participant := &pb.TxnParticipant{
+		Key: intent.Locks[0].Key, StoresResult: intent.ResultLock != nil, HasTtl: len(intent.ResultLock.GetIdempotencyKey()) > 0,
+	}
 	for _, lock := range intent.Locks {
 		if lock.Mode == statepb.TxnLock_MODE_RESERVED {
 			participant.CounterKeys = append(participant.CounterKeys, lock.Key)

@@ -1,6 +1,8 @@
 package txntable
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -10,7 +12,7 @@ import (
 
 // Only its home knows whether an intent has committed. But from the intent's settle time on, its attempt has either
 // taken its position in the serial order, or never will. A later request can therefore be ordered after it without the home.
-// Atomicity and the bounds of counters never depend on that time.
+// Only the order of a watch's events depends on that time.
 
 const (
 	// CommitTimeout is the time from a prepare to the commit deadline that it may set.
@@ -24,7 +26,11 @@ const (
 )
 
 // GetSettleTime counts the age of the intent as well as the attempt's deadline, which comes from the coordinator's clock.
+// An intent with a reservation never settles, because the values of its key's events are those of the order of the releases.
 func GetSettleTime(intent *statepb.TxnIntent) ids.Timestamp {
+	if slices.ContainsFunc(intent.Locks, func(lock *statepb.TxnLock) bool { return lock.Mode == statepb.TxnLock_MODE_RESERVED }) {
+		return math.MaxInt64
+	}
 	if intent.CommitDeadlineMicros != 0 {
 		return ids.Timestamp(intent.CommitDeadlineMicros).Add(MaxCommitReadDelay + clockMargin)
 	}

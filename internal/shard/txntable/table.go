@@ -59,7 +59,9 @@ type Table struct {
 	locks     *btree.BTreeG[lockItem]
 	decisions *btree.BTreeG[decisionItem]
 	postponed *btree.BTreeG[*postponedList]
-	stats     Stats
+	// idempotencyLocks has the intents whose result locks have an idempotency key.
+	idempotencyLocks *btree.BTreeG[idempotencyLock]
+	stats            Stats
 	// These are immutable, ascending and disjoint, and do not count in stats.
 	fences []*pb.RestoreFence
 	links  []*pb.TxnLink
@@ -131,6 +133,9 @@ func (t *Table) Clone() *Table {
 	}
 	if t.postponed != nil && t.postponed.Len() > 0 {
 		clone.postponed = t.postponed.Clone()
+	}
+	if t.HasIdempotencyLocks() {
+		clone.idempotencyLocks = t.idempotencyLocks.Clone()
 	}
 	return clone
 }
@@ -211,6 +216,7 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 		for _, lock := range change.Intent.Locks {
 			t.locks.ReplaceOrInsert(lockItem{lock.Key, change.Intent.Attempt.ID(), HeldLock{lock, change.Intent}})
 		}
+		t.addIdempotencyLock(change.Intent)
 		t.stats.ByteCount += measureIntent(change.Intent)
 	case change.Decision != nil:
 		t.decisions.ReplaceOrInsert(decisionItem{change.Decision.Attempt.ID(), change.Decision})
@@ -242,6 +248,7 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 			for _, lock := range released.Locks {
 				t.locks.Delete(lockItem{key: lock.Key, id: id})
 			}
+			t.removeIdempotencyLock(released)
 			t.stats.ByteCount -= measureIntent(released)
 			if change.LinkVersion != 0 {
 				t.addLink(released.Locks[0].Key, released.Attempt.Home, change.LinkVersion)
@@ -266,11 +273,15 @@ func getReferencedID(reference *statepb.TxnReference) pb.TxnAttemptID {
 }
 
 func measureIntent(intent *statepb.TxnIntent) int {
-	return intent.SizeVT() + elementOverheadBytes*(1+len(intent.Locks))
+	elementCount := 1 + len(intent.Locks)
+	if intent.ResultLock != nil {
+		elementCount++
+	}
+	return intent.SizeVT() + elementOverheadBytes*elementCount
 }
 
 func measureDecision(decision *statepb.TxnDecision) int {
-	return decision.SizeVT() + elementOverheadBytes*(1+len(decision.Participants))
+	return decision.SizeVT() + elementOverheadBytes*(1+len(decision.Participants)+len(decision.Result.GetRecords()))
 }
 
 // FindIntent returns the intent with which the attempt locks key, or nil.

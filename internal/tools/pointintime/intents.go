@@ -75,7 +75,7 @@ type pendingIntents struct {
 func (p *pendingIntents) addIntents(history *txnHistory, ranges keys.RangeSet, at ids.Timestamp) {
 	for intent := range history.applied.GetTable().Intents {
 		if !slices.ContainsFunc(intent.Locks, func(lock *statepb.TxnLock) bool {
-			return lock.Mode != statepb.TxnLock_MODE_SHARED && ranges.Contains(lock.Key)
+			return (lock.Mode != statepb.TxnLock_MODE_SHARED || intent.ResultLock != nil) && ranges.Contains(lock.Key)
 		}) {
 			continue
 		}

@@ -66,6 +66,7 @@ func (m *merger) mergePiece(ctx context.Context) error {
 	}
 	if m.finishRecords(); hasResults {
 		changed := &kv.ShardReader{Shard: &pb.Shard{End: m.part.End}, Reader: kv.Reader{Source: m.state.changes, LogTime: m.state.Time, Locks: &m.state.undone}}
+		changed.CommitResults(&m.state.intents.table, m.state.intents.commits)
 		m.recordError(changed.ScanIdempotencyResults(m.part.Start, m.addResult))
 	}
 	m.visitBlock()

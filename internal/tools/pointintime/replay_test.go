@@ -2,6 +2,7 @@ package pointintime
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (a *testArchive) addBase(shard *pb.Shard, index ids.Index, at ids.Timestamp
 	name := archive.BaseName{Time: at, Shard: shard.ShardID(), Index: index}
 	require.NoError(a.t, objectstore.WriteObject(a.t.Context(), a, name.NamePiece(0), nil))
 	require.NoError(a.t, a.getArchive().WriteBase(a.t.Context(), &archive.Base{
-		BaseName: name, Pieces: []piece.Descriptor{{File: name.NamePiece(0), Start: shard.Start, End: shard.End}},
+		BaseName: name, Pieces: []piece.Descriptor{{File: name.NamePiece(0), Start: shard.Start, End: shard.End, SHA256: fmt.Sprintf("%x", sha256.Sum256(nil))}},
 	}))
 }
 
@@ -154,6 +155,30 @@ func TestLatestTimeOfPrefixIsWithinLogOfHome(t *testing.T) {
 	a.addSegment(2, 1, newIdleEntry(30))
 	a.addSegment(3, 1, newTxnEntry(20, newIntent("seat/1", "order/1")), newIdleEntry(50))
 	a.requireLatestTime(29, seats.Range())
+}
+
+// The first partition has only read its key, and its release follows the time of the restore.
+func TestStateHasResultOfCommittedIntent(t *testing.T) {
+	a, change := &testArchive{t: t}, newIntent("order/1", "tickets")
+	change.Intent.Locks[0].Mode, change.Intent.Version = statepb.TxnLock_MODE_SHARED, 1
+	change.Intent.ResultLock = &pb.TxnResultLock{IdempotencyKey: []byte("cart"), Fingerprint: make([]byte, pb.FingerprintBytes)}
+	a.addBase(newShard(2, "", ""), 1, 5)
+	a.addSegment(2, 1, newTxnEntry(10, change), newTxnEntry(20, &statepb.TxnChange{Decision: &statepb.TxnDecision{
+		Attempt: change.Intent.Attempt, CommitVersion: 2, CommitTime: &pb.TxnCommitTime{TtlBaseMicros: 20}, Result: &pb.TxnResult{Counters: []int64{7}},
+	}}), newIdleEntry(50))
+	for at, expectedKeys := range map[ids.Timestamp][]string{15: nil, 30: {"order/1 cart"}} {
+		state, err := Replay(t.Context(), a.getArchive(), Options{Time: at, Ranges: keys.RangeSet{{}}, SpoolDirectory: t.TempDir()})
+		require.NoError(t, err)
+		var restoredKeys []string
+		require.NoError(t, state.ReadPart(t.Context(), &state.Parts[0], func(content *pb.LoadRequest, _ int) error {
+			for _, result := range content.IdempotencyResults {
+				restoredKeys = append(restoredKeys, fmt.Sprintf("%s %s", result.Partition, result.IdempotencyKey))
+			}
+			return nil
+		}))
+		require.Equal(t, expectedKeys, restoredKeys)
+		require.NoError(t, state.Close())
+	}
 }
 
 func TestLatestTimePrecedesUnfinishedPrefixRestore(t *testing.T) {

@@ -1,0 +1,48 @@
+package transactions
+
+import (
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// These are an attempt's additional steps if its home is not its first partition; see kv/result_locks.go.
+
+const (
+	// homeClientMask derives the client ID of a home's commit. The caller's own could meet its result in the same shard.
+	homeClientMask = 0x686f6d652d636f6d
+	// A first partition that is short of room for the records of gets still takes maxUncheckedReadBytes of them.
+	maxUncheckedReadBytes = 1 << 10
+)
+
+// newHomeWriteID makes a commit repeatable, and gives it the caller's deadline. It returns nil if id is nil.
+func newHomeWriteID(id *pb.WriteID) *pb.WriteID {
+	derived := id.CloneVT()
+	if derived != nil {
+		derived.ClientLow ^= homeClientMask
+	}
+	return derived
+}
+
+// newResultLock returns nil if the transaction stores no result.
+func (a *attempt) newResultLock() *pb.TxnResultLock {
+	if a.txn.WriteId == nil && len(a.txn.IdempotencyKey) == 0 {
+		return nil
+	}
+	fingerprint, normalized := a.getFingerprints()
+	if normalized != nil {
+		fingerprint = normalized
+	}
+	return &pb.TxnResultLock{WriteId: a.txn.WriteId.CloneVT(), IdempotencyKey: a.txn.IdempotencyKey, Fingerprint: fingerprint}
+}
+
+func (a *attempt) recordFirstPrepared(response *pb.Response) {
+	a.lacksReadRoom, a.routes = response.LacksReadRoom, nil
+	for _, route := range response.Routes {
+		a.routes = append(a.routes, route.CloneVT())
+	}
+}
+
+// restartInFirstPartition ends an attempt that cannot commit, and makes the first partition the home of the later ones.
+func (a *attempt) restartInFirstPartition(expired *pb.Response) {
+	a.transaction.homeIndex = firstIndex
+	a.restartTransaction(expired)
+}
