@@ -17,3 +17,5 @@
 If the home's leader refuses for lack of space, the error says so.
 
 **Tests.** `TestHomeThatChangesNoRowStillDecides`, and `TestKnownBugHomeWithoutDiskSpaceKeepsLocks` at 512 KiB.
+
+**A bug of that fix.** A tester (a model) saw by reading that the release of an aborted attempt can report 2 MiB of [postponed events](bug-hang-65-postponed-events.md), although it counted as 100 bytes. In the simulation, with 1.2 MiB free on each voter, the shard then lost its leader, and served no read. Such a release now needs the 16 MiB of any other that logs rows (`TestAbortWaitsForDiskSpaceOfPostponedEvents`). Until then, the locks of that partition stay.

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // stallCheckout leaves a checkout of leftSeat unreleased, with a dead coordinator and an unavailable home.
@@ -118,4 +119,57 @@ func TestWatchOrdersTransactionsThroughOutagesOfHomes(t *testing.T) {
 		c.StartTxnWorkload()
 		checkWatchersUnderFaults(t, c, []*Watcher{watcher}, injectShardOutages, func() { healAndCheckTransactions(t, c) })
 	})
+}
+
+// The restore covers only some keys of the partition, so another can be locked and written between its clear and its load.
+func TestRestoredRecordFollowsEarlierWritesOfItsPartition(t *testing.T) {
+	t.Parallel()
+	for _, isHomeDown := range []bool{false, true} {
+		s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+		watcher, restored := s.watchLeftPartition(), &pb.Record{Key: []byte(FormatTxnKey(leftPartition, "r"))}
+		newStep := func(action pb.RestoreStep_Action, records ...*pb.Record) *pb.Request {
+			fence := &pb.RestoreFence{Start: restored.Key, End: keys.PrefixEnd(restored.Key), RunId: 1}
+			return &pb.Request{RestoreStep: &pb.RestoreStep{Action: action, Fence: fence, Records: records}}
+		}
+		requireApplied(t, s.Cluster, newStep(pb.RestoreStep_ACTION_FENCE))
+		requireApplied(t, s.Cluster, newStep(pb.RestoreStep_ACTION_CLEAR))
+		earlierKey := leftSeat
+		if isHomeDown {
+			isolated := s.stallCheckout(true)
+			s.executeTxn(newCheckout("second", neighborSeat))
+			s.After(time.Second, isolated.Release)
+			earlierKey = neighborSeat
+		} else {
+			s.holdRelease()
+		}
+		requireApplied(t, s.Cluster, newStep(pb.RestoreStep_ACTION_LOAD, restored))
+		s.Less(s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, earlierKey), s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, string(restored.Key)))
+	}
+}
+
+// The release of the aborted checkout would log more postponed events than the disks have room for.
+func TestAbortWaitsForDiskSpaceOfPostponedEvents(t *testing.T) {
+	t.Parallel()
+	s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+	homeID, voters := s.FindRoute(homeSeat).Shard.Id, []*Machine{s.addNode(), s.addNode(), s.addNode()}
+	for index, source := range []*Machine{s.follower, s.other, s.leader} {
+		s.moveReplica(homeID, source, voters[index])
+	}
+	watcher, isolated := s.watchLeftPartition(), s.stallCheckout(false)
+	for range 6 {
+		s.executeUnrecorded(s.other, NewPut(neighborSeat, strings.Repeat("x", 300<<10)))
+	}
+	s.RunFor(time.Second)
+	freeDisks := []func(){s.leader.FillDisk(1200 << 10), s.other.FillDisk(1200 << 10), s.follower.FillDisk(1200 << 10)}
+	s.RunFor(1500 * time.Millisecond)
+	isolated.Release()
+	s.RunFor(6 * time.Second)
+	for _, m := range s.Machines {
+		s.True(m.IsRunning(), m.Name)
+	}
+	s.executeUnrecorded(s.other, NewGet(rightSeat))
+	for _, freeDisk := range freeDisks {
+		freeDisk()
+	}
+	s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, neighborSeat)
 }

@@ -66,14 +66,14 @@ func (e *Evaluator) checkArrivalOrder(write *Write, partitions keys.Range) *pb.F
 	return e.checkOrder(write, partitions, uint64(e.answeredVersion))
 }
 
-// checkOrderBeforeEvaluation covers loads, and the expiries that write would log. It also covers a prepare behind an
+// checkOrderBeforeEvaluation covers loads, those of a restore too, and the expiries that write would log. It also covers a prepare behind an
 // intent whose home must be unavailable, because its own locks would stay as long. Under a mere overload that
 // must not happen, since a prepare that waits leaves its coordinator's window.
 func (e *Evaluator) checkOrderBeforeEvaluation(write *Write) *pb.Failure {
 	if !e.txns.HasLocks() {
 		return nil
 	}
-	isLoad, isPrepare := write.request.GetLoad() != nil, write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE && write.changesRecords()
+	isLoad, isPrepare := len(write.listLoadedRecords()) > 0, write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE && write.changesRecords()
 	if isPrepare && e.hasPostponedWrites(write.getFirstKey()) { // Its release will not wait, but needs room.
 		if partition := keys.GetPartitionRange(write.getFirstKey()); !e.hasRoomToPostpone(write, partition) {
 			return e.txns.FindPostponingIntents(partition, e.entry.LogTime).NewFailure()

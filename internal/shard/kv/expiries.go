@@ -111,13 +111,19 @@ func (w *Write) iterateKeys(yield func(hashedKey) bool) {
 			}
 		}
 	}
-	if load := w.request.GetLoad(); load != nil {
-		for _, loaded := range load.ListRecords() {
-			if !yield(hashKey(loaded.Key)) {
-				return
-			}
+	for _, loaded := range w.listLoadedRecords() {
+		if !yield(hashKey(loaded.Key)) {
+			return
 		}
 	}
+}
+
+// listLoadedRecords returns the records of a load or of a restore's step.
+func (w *Write) listLoadedRecords() []*pb.Record {
+	if load := w.request.GetLoad(); load != nil {
+		return load.ListRecords()
+	}
+	return w.request.GetRestoreStep().GetRecords()
 }
 
 // hasOperandWithoutTTL spares the usual conditional write a second lookup.

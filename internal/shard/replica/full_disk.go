@@ -88,7 +88,14 @@ func (l *leader) hasSpaceToResolve(call *submittedCall) bool {
 	if call.write.IsFlat() || call.Request().Resolution == nil {
 		return false
 	}
-	return l.shared.HasFreeReserve(ReclaimReserveShare) || call.Request().Resolution.CommitVersion == 0 && l.shared.HasFreeReserve(decisionReserveShare)
+	resolution := call.Request().Resolution
+	return l.shared.HasFreeReserve(ReclaimReserveShare) ||
+		resolution.CommitVersion == 0 && l.shared.HasFreeReserve(decisionReserveShare) && !l.mayReportPostponedWrites(resolution)
+}
+
+// mayReportPostponedWrites is true of a release whose entry can hold a partition's events, even if its attempt has aborted.
+func (l *leader) mayReportPostponedWrites(resolution *pb.TxnResolution) bool {
+	return resolution.Participant != nil && l.replica.GetTxnTable().GetTable().HasPostponedWrites(keys.GetPartitionRange(resolution.Participant.Key))
 }
 
 // needsExhaustedMember reports whether the live members have a quorum only with an exhausted disk.
