@@ -2141,8 +2141,10 @@ type HealthSample struct {
 	IsSuspect bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	// That of NodeLoad.
 	AvailableCoreCount float32 `protobuf:"fixed32,300,opt,name=available_core_count,json=availableCoreCount,proto3" json:"available_core_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long a probe of the sender's disk takes, or has taken so far. Zero if there is no recent one.
+	DiskReadMicros uint32 `protobuf:"varint,100,opt,name=disk_read_micros,json=diskReadMicros,proto3" json:"disk_read_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HealthSample) Reset() {
@@ -2220,6 +2222,13 @@ func (x *HealthSample) GetIsSuspect() bool {
 func (x *HealthSample) GetAvailableCoreCount() float32 {
 	if x != nil {
 		return x.AvailableCoreCount
+	}
+	return 0
+}
+
+func (x *HealthSample) GetDiskReadMicros() uint32 {
+	if x != nil {
+		return x.DiskReadMicros
 	}
 	return 0
 }
@@ -4101,7 +4110,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x17earliest_cluster_micros\x18\x0e \x01(\x03R\x15earliestClusterMicros\x122\n" +
 	"\x15latest_cluster_micros\x18\x0f \x01(\x03R\x13latestClusterMicros\x12*\n" +
 	"\x11is_disk_exhausted\x18\x10 \x01(\bR\x0fisDiskExhausted\x128\n" +
-	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValuesJ\x04\b\r\x10\x0e\"\xab\x02\n" +
+	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValuesJ\x04\b\r\x10\x0e\"\xd5\x02\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +
@@ -4111,7 +4120,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12\x1d\n" +
 	"\n" +
 	"is_suspect\x18\x06 \x01(\bR\tisSuspect\x121\n" +
-	"\x14available_core_count\x18\xac\x02 \x01(\x02R\x12availableCoreCount\"\xa1\x02\n" +
+	"\x14available_core_count\x18\xac\x02 \x01(\x02R\x12availableCoreCount\x12(\n" +
+	"\x10disk_read_micros\x18d \x01(\rR\x0ediskReadMicros\"\xa1\x02\n" +
 	"\n" +
 	"LinkSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12*\n" +

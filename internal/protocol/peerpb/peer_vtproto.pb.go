@@ -602,6 +602,7 @@ func (m *HealthSample) CloneVT() *HealthSample {
 	r.IsSlow = m.IsSlow
 	r.IsSuspect = m.IsSuspect
 	r.AvailableCoreCount = m.AvailableCoreCount
+	r.DiskReadMicros = m.DiskReadMicros
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkSample, len(rhs))
 		for k, v := range rhs {
@@ -2074,6 +2075,9 @@ func (this *HealthSample) EqualVT(that *HealthSample) bool {
 		return false
 	}
 	if this.IsSuspect != that.IsSuspect {
+		return false
+	}
+	if this.DiskReadMicros != that.DiskReadMicros {
 		return false
 	}
 	if this.AvailableCoreCount != that.AvailableCoreCount {
@@ -4907,6 +4911,13 @@ func (m *HealthSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe5
 	}
+	if m.DiskReadMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReadMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsSuspect {
 		i--
 		if m.IsSuspect {
@@ -7357,6 +7368,9 @@ func (m *HealthSample) SizeVT() (n int) {
 	}
 	if m.IsSuspect {
 		n += 2
+	}
+	if m.DiskReadMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReadMicros))
 	}
 	if m.AvailableCoreCount != 0 {
 		n += 6
@@ -12543,6 +12557,25 @@ func (m *HealthSample) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspect = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadMicros", wireType)
+			}
+			m.DiskReadMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 300:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCoreCount", wireType)
@@ -20776,6 +20809,25 @@ func (m *HealthSample) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspect = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReadMicros", wireType)
+			}
+			m.DiskReadMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReadMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 300:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCoreCount", wireType)
