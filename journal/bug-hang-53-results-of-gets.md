@@ -13,3 +13,5 @@
 **Cost.** Gets of many different large records wait sooner than before.
 
 **Review.** The refusal at first counted only values. A model reviewer's checkouts read 120 absent records with keys of 2 kB, and 185 of another client's 600 puts failed. It now counts whole records (`TestGetsOfAbsentRecordsLeaveRoomForOtherWrites`).
+
+The refusal could deadlock, and [rows on disk](bug-hang-85-burst-of-gets-deadlocks.md) have replaced it.

@@ -74,7 +74,7 @@ The first version stored a release's result as that of a plain write, whose shor
 - The first partition's keys are locked for two commits, where the counter was reserved before. A conflict of the counter takes three commits, not two.
 - A checkout with a write ID has a result in two retry tables. The records of its gets are logged in the decision too, also a value that the retry table shares.
 - One node's reply to a capture holds about 1 MiB of results. Beyond that, a shard that needs one counts as lacking its idempotency results.
-- If the first partition's retry table is half full, an attempt that has read over 1 KiB starts again with that partition as its home, which can check the room. It then locks the counter.
+- If the first partition's retry table is half full, an attempt that has read over 1 KiB starts again with that partition as its home, which can check the room. It then locks the counter. [Read rows](bug-hang-85-burst-of-gets-deadlocks.md) have since removed that case.
 
 ## Tests
 

@@ -3960,11 +3960,10 @@ type Response struct {
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
 	// Only between nodes: that of a prepare's intent, or the one that a commit has missed.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,351,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
-	// Only between nodes, for a prepare with a result_lock: the retry table may have no room for large records.
-	LacksReadRoom bool `protobuf:"varint,54,opt,name=lacks_read_room,json=lacksReadRoom,proto3" json:"lacks_read_room,omitempty"`
 	// Only between nodes, in the stored result of an idempotency key: the attempt's home, if that is another partition.
 	TxnHome []byte `protobuf:"bytes,55,opt,name=txn_home,json=txnHome,proto3" json:"txn_home,omitempty"`
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
+	// If records is empty, a row of the shard's store has them.
 	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
 	// Only between nodes: that of the attempt's decision, whose commit_version is in version.
 	// For a prepare: the hybrid time of its entry, which that of the commit must not precede.
@@ -4192,13 +4191,6 @@ func (x *Response) GetCommitDeadlineMicros() int64 {
 		return x.CommitDeadlineMicros
 	}
 	return 0
-}
-
-func (x *Response) GetLacksReadRoom() bool {
-	if x != nil {
-		return x.LacksReadRoom
-	}
-	return false
 }
 
 func (x *Response) GetTxnHome() []byte {
@@ -5251,7 +5243,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xeb\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xc3\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -5283,8 +5275,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
 	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x125\n" +
-	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12&\n" +
-	"\x0flacks_read_room\x186 \x01(\bR\rlacksReadRoom\x12\x19\n" +
+	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12\x19\n" +
 	"\btxn_home\x187 \x01(\fR\atxnHome\x12(\n" +
 	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12;\n" +
 	"\vcommit_time\x18\xd2\x01 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +

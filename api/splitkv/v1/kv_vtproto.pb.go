@@ -1261,7 +1261,6 @@ func (m *Response) CloneVT() *Response {
 	r.Participant = m.Participant.CloneVT()
 	r.IntentBytes = m.IntentBytes
 	r.CommitDeadlineMicros = m.CommitDeadlineMicros
-	r.LacksReadRoom = m.LacksReadRoom
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.SpreadReads = m.SpreadReads
 	if rhs := m.Counters; rhs != nil {
@@ -3218,9 +3217,6 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IntentBytes != that.IntentBytes {
-		return false
-	}
-	if this.LacksReadRoom != that.LacksReadRoom {
 		return false
 	}
 	if string(this.TxnHome) != string(that.TxnHome) {
@@ -6781,18 +6777,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
-	if m.LacksReadRoom {
-		i--
-		if m.LacksReadRoom {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.IntentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentBytes))
 		i--
@@ -8876,9 +8860,6 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IntentBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentBytes))
-	}
-	if m.LacksReadRoom {
-		n += 3
 	}
 	l = len(m.TxnHome)
 	if l > 0 {
@@ -17756,26 +17737,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 54:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksReadRoom", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksReadRoom = bool(v != 0)
 		case 55:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TxnHome", wireType)
@@ -27943,26 +27904,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 54:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksReadRoom", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksReadRoom = bool(v != 0)
 		case 55:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TxnHome", wireType)

@@ -57,8 +57,6 @@ type attempt struct {
 	refusal *pb.Failure
 	// hasDroppedRecords implies a refusal, and means that failed may not be the earliest conflict.
 	hasDroppedRecords bool
-	// lacksReadRoom is that of the first partition's prepare.
-	lacksReadRoom bool
 }
 
 func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
@@ -153,8 +151,6 @@ func (a *attempt) advanceStage() {
 	case isPending:
 	case slices.ContainsFunc(a.prepared, isLocked):
 		a.waitForLocks()
-	case a.lacksReadRoom && a.readBytes > maxUncheckedReadBytes:
-		a.restartInFirstPartition(newRejection(admission.FullFailure))
 	default:
 		a.stage = stageCommitting
 		a.sender.Runtime.HitFailpoint("txn.commit.before")

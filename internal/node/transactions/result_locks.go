@@ -6,12 +6,8 @@ import (
 
 // These are an attempt's additional steps if its home is not its first partition; see kv/result_locks.go.
 
-const (
-	// homeClientMask derives the client ID of a home's commit. The caller's own could meet its result in the same shard.
-	homeClientMask = 0x686f6d652d636f6d
-	// A first partition that is short of room for the records of gets still takes maxUncheckedReadBytes of them.
-	maxUncheckedReadBytes = 1 << 10
-)
+// homeClientMask derives the client ID of a home's commit. The caller's own could meet its result in the same shard.
+const homeClientMask = 0x686f6d652d636f6d
 
 // newHomeWriteID makes a commit repeatable, and gives it the caller's deadline. It returns nil if id is nil.
 func newHomeWriteID(id *pb.WriteID) *pb.WriteID {
@@ -35,7 +31,7 @@ func (a *attempt) newResultLock() *pb.TxnResultLock {
 }
 
 func (a *attempt) recordFirstPrepared(response *pb.Response) {
-	a.lacksReadRoom, a.routes = response.LacksReadRoom, nil
+	a.routes = nil
 	for _, route := range response.Routes {
 		a.routes = append(a.routes, route.CloneVT())
 	}

@@ -44,6 +44,8 @@ type Write struct {
 	droppedBytes map[int]int
 	// idempotency is the row of an idempotency key, the receipt of a load session, or nil.
 	idempotency *idempotencyRow
+	// readRow is nil unless the write's result can have the records of gets.
+	readRow *idempotencyRow
 	// watched has the records in watched ranges that the write may replace or test.
 	watched []watchedRecord
 	// storedConflict is nil unless prepareConflict has set it.
@@ -181,6 +183,9 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 		}
 	}
 	write.prepareConflict(logTime)
+	if err := f.fetchReadRow(write); err != nil {
+		return err
+	}
 	// An oversized transaction may still have a stored result to replay.
 	if txn := write.request.GetTxn(); txn != nil {
 		write.idempotency = newIdempotencyRow(txn)

@@ -22,11 +22,6 @@ const (
 	maxIndexedReadCount    = 4096
 )
 
-var noRoomForReads = &pb.Failure{
-	Reason: pb.Failure_REASON_OVERLOADED, Transient: true, RetryDelayMs: 100,
-	Message: "the shard holds too many results for retries to keep the records of this transaction's gets; read large or many records outside the transaction",
-}
-
 // readValueIndex is the leader's record of recent gets. A value that is read only once has sequence zero.
 type readValueIndex map[versionedKey]sharedValue
 
@@ -49,33 +44,6 @@ func (e *Evaluator) findSharedValue(read *pb.Record, deadline ids.Timestamp) uin
 	return 0
 }
 
-// checkReadRoom returns nil if the retry table can keep the records of write's gets.
-// They may fill half of it, so that they alone cause the refusal of no other write.
-func (e *Evaluator) checkReadRoom(write *Write, reads ...[]*pb.Record) *pb.Failure {
-	if write.id.sequence == 0 || !e.isReadRoomUsed() {
-		return nil
-	}
-	addedBytes := 0
-	for _, read := range slices.Concat(reads...) {
-		addedBytes += read.SizeVT()
-		if len(read.Value) > maxInlineReadBytes && e.findSharedValue(read, write.id.deadline) != 0 {
-			addedBytes -= len(read.Value)
-		}
-	}
-	if s, holder := e.retries.findSession(write.id.client); s != nil && !holder.isShared() {
-		_, _, freedBytes := s.measureAcknowledged(write.id.watermark)
-		addedBytes -= freedBytes
-	}
-	if addedBytes > maxInlineReadBytes {
-		return noRoomForReads
-	}
-	return nil
-}
-
-func (e *Evaluator) isReadRoomUsed() bool {
-	return e.maxRetryBytes > 0 && e.retries.ownBytes > e.maxRetryBytes/2
-}
-
 // newReadResult is newResult for a response with records.
 func (e *Evaluator) newReadResult(write *Write, response *pb.Response) result {
 	reads := response.Records
@@ -87,6 +55,12 @@ func (e *Evaluator) newReadResult(write *Write, response *pb.Response) result {
 			}
 			response.Records[index] = &pb.Record{Key: read.Key, Version: read.Version, ExpiresAtMicros: read.ExpiresAtMicros}
 			response.ValueSequences[index] = sequence
+		}
+	}
+	if e.needsReadRow(write, response.Records) {
+		e.putReadRow(write, response.Records)
+		if response.Records = nil; response.ValueSequences == nil {
+			response.ValueSequences = make([]uint64, len(reads))
 		}
 	}
 	return newResult(response)
@@ -125,7 +99,13 @@ func (e *Evaluator) shareValue(read *pb.Record, deadline ids.Timestamp) uint64 {
 var readValueExpired = &pb.Failure{Reason: pb.Failure_REASON_DEADLINE_PASSED, Message: "the write's deadline has passed, and its result is no longer kept"}
 
 // restoreReadValues completes a stored response of newReadResult.
-func (e *Evaluator) restoreReadValues(stored *pb.Response) {
+func (e *Evaluator) restoreReadValues(write *Write, stored *pb.Response) {
+	if len(stored.Records) < len(stored.ValueSequences) {
+		if stored.Records = e.getReadRowRecords(write); len(stored.Records) != len(stored.ValueSequences) {
+			*stored = pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: readValueExpired}
+			return
+		}
+	}
 	for index, sequence := range stored.ValueSequences {
 		if read := stored.Records[index]; sequence != 0 {
 			if read.Value = e.retries.findValue(readValuesClient, sequence, read); read.Value == nil {

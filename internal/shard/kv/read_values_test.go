@@ -103,3 +103,73 @@ func TestGetsOfAbsentRecordsLeaveRoomForOtherWrites(t *testing.T) {
 	hold.WriteId = s.newWriteID(1, false)
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(hold).Outcome)
 }
+
+// newBurstOfGets returns the first count writes of one client, which are all in flight. Each reads another record of 64 KiB.
+func (s *testShard) newBurstOfGets(count int) (burst []*pb.TxnRequest) {
+	for index := range count {
+		put := newHold(fmt.Sprint("e#cart/", index), 0)
+		put.Mutations[0].Value = bytes.Repeat([]byte{byte(index)}, 64<<10)
+		s.execute(put)
+		checkout := s.newCheckoutWithGet(1, string(put.Mutations[0].Key))
+		checkout.WriteId.Sequence, checkout.WriteId.Watermark, checkout.Phase.Attempt.IdHigh = uint64(index+1), 1, uint64(index)
+		burst = append(burst, checkout)
+	}
+	return burst
+}
+
+func TestBurstOfGetsIsNeverRefused(t *testing.T) {
+	s := newTestShard(t)
+	s.evaluator.SetRetryLimit(testRetryLimit)
+	burst := s.newBurstOfGets(60)
+	var responses []*pb.Response
+	for _, checkout := range burst {
+		response := s.execute(checkout)
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, response.Outcome)
+		require.Len(t, response.Records[0].Value, 64<<10)
+		responses = append(responses, response)
+		s.execute(newDelete(string(checkout.Mutations[1].Key)))
+		require.True(t, response.EqualVT(s.execute(checkout)), "the entry has not applied")
+	}
+	require.Less(t, s.evaluator.retries.GetSize(), testRetryLimit/2+len(burst)*maxInlineReadBytes)
+
+	s.changeLeader()
+	for index, checkout := range burst {
+		checkout.WriteId.InDoubt = true
+		require.True(t, responses[index].EqualVT(s.execute(checkout)))
+		// The commit of a retry whose prepare has failed does not show that the transaction has gets.
+		checkout.Mutations, checkout.Phase.Prepared = checkout.Mutations[:1], &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT}
+		require.True(t, responses[index].EqualVT(s.execute(checkout)))
+	}
+	require.Equal(t, "60", string(s.get("e#sold").Value))
+}
+
+func TestRefusalOfGetsHoldsNoWatermarkBelowResults(t *testing.T) {
+	s := newTestShard(t)
+	s.evaluator.SetClusterVersion(ids.ClusterVersion3)
+	s.evaluator.SetRetryLimit(testRetryLimit)
+	burst := s.newBurstOfGets(20)
+	for _, checkout := range append(burst[1:], burst[0]) {
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(checkout).Outcome)
+	}
+}
+
+func TestReplayedGetsLeaveRoomForOtherWrites(t *testing.T) {
+	s := newTestShard(t)
+	burst := s.newBurstOfGets(60)
+	for index, checkout := range burst {
+		checkout.IdempotencyKey, checkout.Phase.Fingerprint = fmt.Append(nil, index), make([]byte, fingerprintBytes)
+		first := checkout.CloneVT()
+		first.WriteId = nil
+		s.execute(first)
+	}
+	s.evaluator.SetRetryLimit(testRetryLimit)
+	for _, checkout := range burst {
+		replayed := s.execute(checkout)
+		require.True(t, replayed.Replayed)
+		require.Len(t, replayed.Records[0].Value, 64<<10)
+		require.True(t, replayed.EqualVT(s.execute(checkout)))
+	}
+	hold := newHold("e#seat", 0)
+	hold.WriteId = s.newWriteID(1, false)
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(hold).Outcome)
+}

@@ -104,6 +104,7 @@ func (e *Evaluator) storeLockedResult(release *pb.Request, intent *statepb.TxnIn
 	}
 	if id := intent.ResultLock.GetWriteId(); id != nil {
 		write := &Write{PreparedWrite: &PreparedWrite{id: newWriteID(id), request: release}}
+		write.readRow = newReadRow(intent.Locks[0].Key, &write.id)
 		if stored, isAcknowledged := e.retries.find(&write.id); stored == nil && !isAcknowledged && write.id.deadline >= e.entry.LogTime {
 			e.storeRetryResult(write, newCommittedResponse(commit))
 		}

@@ -102,7 +102,7 @@ func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Resp
 	if err := stored.fillResponse(response); err != nil {
 		return err
 	}
-	if e.restoreReadValues(response); !isValueOmitted(response) {
+	if e.restoreReadValues(write, response); !isValueOmitted(response) {
 		return nil
 	}
 	write.restoreConflictKey(response)

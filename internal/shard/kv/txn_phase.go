@@ -154,9 +154,7 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	for index, key := range write.listOperandKeys() {
 		addLock(key.key, statepb.TxnLock_MODE_SHARED, nil, e.getRecord(key, &write.operands[index]).expiry)
 	}
-	if intent.ResultLock = write.phase.ResultLock; intent.ResultLock.GetWriteId() != nil {
-		response.LacksReadRoom = e.isReadRoomUsed()
-	}
+	intent.ResultLock = write.phase.ResultLock
 	if write.phase.AcceptsCommitDeadline && len(write.watched) > 0 && write.changesRecords() {
 		intent.CommitDeadlineMicros = int64(e.entry.LogTime.Add(txntable.CommitTimeout))
 	}
