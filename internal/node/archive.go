@@ -24,7 +24,16 @@ func (n *Node) newArchiver(clusterID string) *archiver.Archiver {
 }
 
 // GetArchiveStatus returns nil unless an archive runs.
-func (n *Node) GetArchiveStatus() *pb.NodeArchiveStatus { return n.archiver.GetStatus() }
+func (n *Node) GetArchiveStatus() *pb.NodeArchiveStatus {
+	status := n.archiver.GetStatus()
+	if status != nil && len(n.replicas.list()) == 0 {
+		for _, extent := range n.ListLogExtents() {
+			status.RetainedSpans = append(status.RetainedSpans,
+				&pb.ArchivePosition_Span{ShardId: uint64(extent.Shard), AfterIndex: uint64(extent.After), ThroughIndex: uint64(extent.Through)})
+		}
+	}
+	return status
+}
 
 // countUnarchivedLogs includes the replicas that are stopping, whose logs are about to be retained.
 func (n *Node) countUnarchivedLogs() uint32 {

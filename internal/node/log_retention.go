@@ -147,11 +147,11 @@ func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 // releaseRetainedLog drops the entries through forced, those that neither watches nor the archive need, or with needsSpace all.
 func (t *logTruncator) releaseRetainedLog(retained catalog.RetainedLog, forced ids.Index, needsSpace bool) {
 	shared := t.node.shared
-	unneeded := t.node.archiver.GetArchivedIndex(retained.Group, retained.Shard.ShardID(), retained.Archive)
+	first, _ := shared.Log.Group(retained.Group).FirstIndex()
+	unneeded := t.node.archiver.GetArchivedIndex(retained.Group, retained.Shard.ShardID(), ids.Index(first-1), retained.Archive)
 	if now, isConfirmed := shared.Peers.ReadClusterTime(); !isConfirmed || now <= ids.Timestamp(retained.ExpiresAtMicros) {
 		unneeded = min(unneeded, ids.Index(retained.SinceIndex))
 	}
-	first, _ := shared.Log.Group(retained.Group).FirstIndex()
 	if through := max(unneeded, forced); needsSpace || uint64(through) >= retained.ThroughIndex {
 		shared.Catalog.Update(nil, func(batch *catalog.Batch) { batch.DeleteRetainedLog(retained.Group) })
 	} else if uint64(through) >= first {

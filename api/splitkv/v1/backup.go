@@ -63,15 +63,26 @@ func (c *ArchiveConfig) CheckChange(current *ArchiveConfig, version ids.ClusterV
 // HasBase accepts a nil position.
 func (p *ArchivePosition) HasBase() bool { return p.GetBaseIndex() > 0 && p.BaseIndex >= p.SinceIndex }
 
-// GetCompleteIndex returns the index through which the archive needs no entry of shard, which has the position.
-func (p *ArchivePosition) GetCompleteIndex(shard ids.ShardID) ids.Index {
+// GetCompleteIndex returns the index through which the archive needs no entry of shard, which has the position,
+// from a log that begins after logStart.
+func (p *ArchivePosition) GetCompleteIndex(shard ids.ShardID, logStart ids.Index) ids.Index {
 	index := p.Index
+	for _, gap := range p.Gaps {
+		if gap.ShardId == uint64(shard) && gap.ThroughIndex > uint64(logStart) {
+			index = min(index, gap.AfterIndex)
+		}
+	}
 	for _, span := range p.MissingSpans {
 		if span.ShardId == uint64(shard) {
 			index = min(index, span.AfterIndex)
 		}
 	}
 	return ids.Index(index)
+}
+
+// Overlaps reports whether the spans share an entry.
+func (s *ArchivePosition_Span) Overlaps(other *ArchivePosition_Span) bool {
+	return s.ShardId == other.ShardId && max(s.AfterIndex, other.AfterIndex) < min(s.ThroughIndex, other.ThroughIndex)
 }
 
 // SkipThrough returns a position at index or later, from which shard's entries up to there are missing. It accepts a nil position.
@@ -93,12 +104,8 @@ func MergeArchivePositions(index ids.Index, left, right *ArchivePosition) *Archi
 	}
 	merged := &ArchivePosition{ArchiveId: max(left.GetArchiveId(), right.GetArchiveId()), Index: uint64(index), SinceIndex: uint64(index)}
 	for _, parent := range []*ArchivePosition{left, right} {
-		for _, span := range parent.GetMissingSpans() {
-			if parent.ArchiveId == merged.ArchiveId && !slices.ContainsFunc(merged.MissingSpans, func(other *ArchivePosition_Span) bool {
-				return other.ShardId == span.ShardId && other.AfterIndex <= span.AfterIndex && other.ThroughIndex >= span.ThroughIndex
-			}) {
-				merged.MissingSpans = append(merged.MissingSpans, span)
-			}
+		if parent != nil && parent.ArchiveId == merged.ArchiveId {
+			merged.MissingSpans, merged.Gaps = appendNewSpans(merged.MissingSpans, parent.MissingSpans), appendNewSpans(merged.Gaps, parent.Gaps)
 		}
 	}
 	if left.HasBase() && right.HasBase() && left.ArchiveId == right.ArchiveId {
@@ -108,4 +115,16 @@ func MergeArchivePositions(index ids.Index, left, right *ArchivePosition) *Archi
 		merged.RestorableSinceMicros = max(left.RestorableSinceMicros, right.RestorableSinceMicros)
 	}
 	return merged
+}
+
+// appendNewSpans omits each added span that one of spans contains.
+func appendNewSpans(spans, added []*ArchivePosition_Span) []*ArchivePosition_Span {
+	for _, span := range added {
+		if !slices.ContainsFunc(spans, func(other *ArchivePosition_Span) bool {
+			return other.ShardId == span.ShardId && other.AfterIndex <= span.AfterIndex && other.ThroughIndex >= span.ThroughIndex
+		}) {
+			spans = append(spans, span)
+		}
+	}
+	return spans
 }

@@ -406,8 +406,11 @@ type ArchivePosition struct {
 	RestorableTimeMicros int64 `protobuf:"varint,7,opt,name=restorable_time_micros,json=restorableTimeMicros,proto3" json:"restorable_time_micros,omitempty"`
 	// The time of the first base, or of the last that followed missing entries.
 	RestorableSinceMicros int64 `protobuf:"varint,8,opt,name=restorable_since_micros,json=restorableSinceMicros,proto3" json:"restorable_since_micros,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Former missing_spans for which the leader no longer waits, oldest first. A node that has any of their entries
+	// keeps its log until it has uploaded them. They end with the retention. From cluster version 4 on.
+	Gaps          []*ArchivePosition_Span `protobuf:"bytes,160,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivePosition) Reset() {
@@ -496,6 +499,13 @@ func (x *ArchivePosition) GetRestorableSinceMicros() int64 {
 	return 0
 }
 
+func (x *ArchivePosition) GetGaps() []*ArchivePosition_Span {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // NodeArchiveStatus is a node's part in the archive.
 type NodeArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -509,6 +519,8 @@ type NodeArchiveStatus struct {
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// Since the process or the archive started.
 	UploadedBytes uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
+	// The entries that the node still stores, if it has no replica.
+	RetainedSpans []*ArchivePosition_Span `protobuf:"bytes,160,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +590,13 @@ func (x *NodeArchiveStatus) GetUploadedBytes() uint64 {
 	return 0
 }
 
+func (x *NodeArchiveStatus) GetRetainedSpans() []*ArchivePosition_Span {
+	if x != nil {
+		return x.RetainedSpans
+	}
+	return nil
+}
+
 // Span is the entries (after_index, through_index] of a shard's log.
 type ArchivePosition_Span struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -586,6 +605,8 @@ type ArchivePosition_Span struct {
 	ThroughIndex uint64                 `protobuf:"varint,3,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
 	// How long leaders have seen no upload of missing entries, while the store was available.
 	StalledMicros int64 `protobuf:"varint,4,opt,name=stalled_micros,json=stalledMicros,proto3" json:"stalled_micros,omitempty"`
+	// Only in gaps: the cluster's time at which the span became one.
+	GapTimeMicros int64 `protobuf:"varint,160,opt,name=gap_time_micros,json=gapTimeMicros,proto3" json:"gap_time_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +665,13 @@ func (x *ArchivePosition_Span) GetThroughIndex() uint64 {
 func (x *ArchivePosition_Span) GetStalledMicros() int64 {
 	if x != nil {
 		return x.StalledMicros
+	}
+	return 0
+}
+
+func (x *ArchivePosition_Span) GetGapTimeMicros() int64 {
+	if x != nil {
+		return x.GapTimeMicros
 	}
 	return 0
 }
@@ -743,7 +771,7 @@ const file_api_splitkv_v1_backup_proto_rawDesc = "" +
 	"\x15base_interval_seconds\x18\x04 \x01(\rR\x13baseIntervalSeconds\"H\n" +
 	"\x11SetArchiveRequest\x123\n" +
 	"\aarchive\x18\x01 \x01(\v2\x19.splitkv.v1.ArchiveConfigR\aarchive\"\x14\n" +
-	"\x12SetArchiveResponse\"\xf6\x03\n" +
+	"\x12SetArchiveResponse\"\xd6\x04\n" +
 	"\x0fArchivePosition\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x04R\tarchiveId\x12\x1f\n" +
@@ -755,13 +783,15 @@ const file_api_splitkv_v1_backup_proto_rawDesc = "" +
 	"base_index\x18\x05 \x01(\x04R\tbaseIndex\x12(\n" +
 	"\x10base_time_micros\x18\x06 \x01(\x03R\x0ebaseTimeMicros\x124\n" +
 	"\x16restorable_time_micros\x18\a \x01(\x03R\x14restorableTimeMicros\x126\n" +
-	"\x17restorable_since_micros\x18\b \x01(\x03R\x15restorableSinceMicros\x1a\x8e\x01\n" +
+	"\x17restorable_since_micros\x18\b \x01(\x03R\x15restorableSinceMicros\x125\n" +
+	"\x04gaps\x18\xa0\x01 \x03(\v2 .splitkv.v1.ArchivePosition.SpanR\x04gaps\x1a\xb7\x01\n" +
 	"\x04Span\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12#\n" +
 	"\rthrough_index\x18\x03 \x01(\x04R\fthroughIndex\x12%\n" +
-	"\x0estalled_micros\x18\x04 \x01(\x03R\rstalledMicros\"\xc7\x02\n" +
+	"\x0estalled_micros\x18\x04 \x01(\x03R\rstalledMicros\x12'\n" +
+	"\x0fgap_time_micros\x18\xa0\x01 \x01(\x03R\rgapTimeMicros\"\x91\x03\n" +
 	"\x11NodeArchiveStatus\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x04R\tarchiveId\x12;\n" +
@@ -769,7 +799,8 @@ const file_api_splitkv_v1_backup_proto_rawDesc = "" +
 	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
 	"lagSeconds\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12%\n" +
-	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x1ax\n" +
+	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x12H\n" +
+	"\x0eretained_spans\x18\xa0\x01 \x03(\v2 .splitkv.v1.ArchivePosition.SpanR\rretainedSpans\x1ax\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -806,13 +837,15 @@ var file_api_splitkv_v1_backup_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.ProbeTargetRequest.target:type_name -> splitkv.v1.BackupTarget
 	4,  // 1: splitkv.v1.SetArchiveRequest.archive:type_name -> splitkv.v1.ArchiveConfig
 	9,  // 2: splitkv.v1.ArchivePosition.missing_spans:type_name -> splitkv.v1.ArchivePosition.Span
-	10, // 3: splitkv.v1.NodeArchiveStatus.shards:type_name -> splitkv.v1.NodeArchiveStatus.Shard
-	7,  // 4: splitkv.v1.NodeArchiveStatus.Shard.position:type_name -> splitkv.v1.ArchivePosition
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	9,  // 3: splitkv.v1.ArchivePosition.gaps:type_name -> splitkv.v1.ArchivePosition.Span
+	10, // 4: splitkv.v1.NodeArchiveStatus.shards:type_name -> splitkv.v1.NodeArchiveStatus.Shard
+	9,  // 5: splitkv.v1.NodeArchiveStatus.retained_spans:type_name -> splitkv.v1.ArchivePosition.Span
+	7,  // 6: splitkv.v1.NodeArchiveStatus.Shard.position:type_name -> splitkv.v1.ArchivePosition
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_backup_proto_init() }

@@ -160,6 +160,7 @@ func (m *ArchivePosition_Span) CloneVT() *ArchivePosition_Span {
 	r.AfterIndex = m.AfterIndex
 	r.ThroughIndex = m.ThroughIndex
 	r.StalledMicros = m.StalledMicros
+	r.GapTimeMicros = m.GapTimeMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -189,6 +190,13 @@ func (m *ArchivePosition) CloneVT() *ArchivePosition {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.MissingSpans = tmpContainer
+	}
+	if rhs := m.Gaps; rhs != nil {
+		tmpContainer := make([]*ArchivePosition_Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Gaps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -244,6 +252,13 @@ func (m *NodeArchiveStatus) CloneVT() *NodeArchiveStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Shards = tmpContainer
+	}
+	if rhs := m.RetainedSpans; rhs != nil {
+		tmpContainer := make([]*ArchivePosition_Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetainedSpans = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -425,6 +440,9 @@ func (this *ArchivePosition_Span) EqualVT(that *ArchivePosition_Span) bool {
 	if this.StalledMicros != that.StalledMicros {
 		return false
 	}
+	if this.GapTimeMicros != that.GapTimeMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -478,6 +496,23 @@ func (this *ArchivePosition) EqualVT(that *ArchivePosition) bool {
 	}
 	if this.RestorableSinceMicros != that.RestorableSinceMicros {
 		return false
+	}
+	if len(this.Gaps) != len(that.Gaps) {
+		return false
+	}
+	for i, vx := range this.Gaps {
+		vy := that.Gaps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ArchivePosition_Span{}
+			}
+			if q == nil {
+				q = &ArchivePosition_Span{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -551,6 +586,23 @@ func (this *NodeArchiveStatus) EqualVT(that *NodeArchiveStatus) bool {
 	}
 	if this.UploadedBytes != that.UploadedBytes {
 		return false
+	}
+	if len(this.RetainedSpans) != len(that.RetainedSpans) {
+		return false
+	}
+	for i, vx := range this.RetainedSpans {
+		vy := that.RetainedSpans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ArchivePosition_Span{}
+			}
+			if q == nil {
+				q = &ArchivePosition_Span{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -908,6 +960,13 @@ func (m *ArchivePosition_Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GapTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapTimeMicros))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.StalledMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMicros))
 		i--
@@ -960,6 +1019,20 @@ func (m *ArchivePosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Gaps) > 0 {
+		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Gaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.RestorableSinceMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestorableSinceMicros))
@@ -1102,6 +1175,20 @@ func (m *NodeArchiveStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetainedSpans) > 0 {
+		for iNdEx := len(m.RetainedSpans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetainedSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.UploadedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedBytes))
@@ -1275,6 +1362,9 @@ func (m *ArchivePosition_Span) SizeVT() (n int) {
 	if m.StalledMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalledMicros))
 	}
+	if m.GapTimeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapTimeMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1311,6 +1401,12 @@ func (m *ArchivePosition) SizeVT() (n int) {
 	}
 	if m.RestorableSinceMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestorableSinceMicros))
+	}
+	if len(m.Gaps) > 0 {
+		for _, e := range m.Gaps {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1365,6 +1461,12 @@ func (m *NodeArchiveStatus) SizeVT() (n int) {
 	}
 	if m.UploadedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadedBytes))
+	}
+	if len(m.RetainedSpans) > 0 {
+		for _, e := range m.RetainedSpans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2180,6 +2282,25 @@ func (m *ArchivePosition_Span) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapTimeMicros", wireType)
+			}
+			m.GapTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2398,6 +2519,40 @@ func (m *ArchivePosition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Gaps = append(m.Gaps, &ArchivePosition_Span{})
+			if err := m.Gaps[len(m.Gaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2738,6 +2893,40 @@ func (m *NodeArchiveStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetainedSpans = append(m.RetainedSpans, &ArchivePosition_Span{})
+			if err := m.RetainedSpans[len(m.RetainedSpans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3583,6 +3772,25 @@ func (m *ArchivePosition_Span) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapTimeMicros", wireType)
+			}
+			m.GapTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3801,6 +4009,40 @@ func (m *ArchivePosition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Gaps = append(m.Gaps, &ArchivePosition_Span{})
+			if err := m.Gaps[len(m.Gaps)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4139,6 +4381,40 @@ func (m *NodeArchiveStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetainedSpans = append(m.RetainedSpans, &ArchivePosition_Span{})
+			if err := m.RetainedSpans[len(m.RetainedSpans)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -97,6 +97,9 @@ const FeaturePostponedEvents = Feature(ClusterVersion4)
 // FeatureRestoreHistory allows a restore's write guards, and its record of what it has undone.
 const FeatureRestoreHistory = Feature(ClusterVersion4)
 
+// FeatureArchiveGaps allows an archive's position to list its gaps.
+const FeatureArchiveGaps = Feature(ClusterVersion4)
+
 // FeatureSourceRaces allows a leader to ask a second voter for a learner's snapshot. An older leader keeps the log for only one source.
 const FeatureSourceRaces = Feature(ClusterVersion4)
 

@@ -171,6 +171,35 @@ func (a *Archive) ListChain(ctx context.Context, shard ids.ShardID, after ids.In
 	return chain, err
 }
 
+// ListMissingSpans returns, in order, copies of span for the parts of it that no segment has.
+// It considers only the first maxLaterCount segments that begin after span.
+func (a *Archive) ListMissingSpans(ctx context.Context, span *pb.ArchivePosition_Span, maxLaterCount int) ([]*pb.ArchivePosition_Span, error) {
+	shard, missing := ids.ShardID(span.ShardId), []*pb.ArchivePosition_Span{span.CloneVT()}
+	directories, err := a.listGroups(ctx, shard, ids.Index(span.AfterIndex+1))
+	for _, directory := range directories {
+		for file, err := range a.Store.List(ctx, directory, fmt.Sprintf("%020d", span.AfterIndex+1)) {
+			if err != nil {
+				return nil, err
+			}
+			if name, isExact := parseSegmentName(shard, directory, file); isExact && uint64(name.After) < span.ThroughIndex {
+				missing = subtractSegment(missing, name)
+			} else if maxLaterCount--; maxLaterCount <= 0 || len(missing) == 0 {
+				return missing, nil
+			}
+		}
+	}
+	return missing, err
+}
+
+func subtractSegment(spans []*pb.ArchivePosition_Span, name SegmentName) (remaining []*pb.ArchivePosition_Span) {
+	for _, span := range spans {
+		before, after := span.CloneVT(), span.CloneVT()
+		before.ThroughIndex, after.AfterIndex = min(span.ThroughIndex, uint64(name.After)), max(span.AfterIndex, uint64(name.Through))
+		remaining = append(remaining, before, after)
+	}
+	return slices.DeleteFunc(remaining, func(span *pb.ArchivePosition_Span) bool { return span.AfterIndex >= span.ThroughIndex })
+}
+
 // listGroups returns, in order, the directories that may have segments that end at minThrough or later.
 func (a *Archive) listGroups(ctx context.Context, shard ids.ShardID, minThrough ids.Index) (directories []string, _ error) {
 	names, err := objectstore.ListNames(ctx, a.Store, nameShardDirectory(shard), "")

@@ -5,7 +5,8 @@
 // leader has, after a split or a move, are uploaded by whichever node still has them. Leaders also write the bases.
 //
 // No request waits for any of this. While the store fails, the log is held up to the node's limits. What is lost
-// beyond those, or by the store, is a gap, after which the shard gets a new base.
+// beyond those, or by the store, is a gap, after which the shard gets a new base. No leader can tell lost entries from
+// those of a node that is down or lacks the store, so the position lists a gap for as long as an upload could close it.
 package archiver
 
 import (
@@ -65,6 +66,17 @@ type Log struct {
 		GetEntryChecksum(ids.EntryID) (uint32, error)
 		Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	}
+}
+
+// getLogStart returns the index that precedes the local log.
+func (l *Log) getLogStart() ids.Index {
+	first, _ := l.Entries.FirstIndex() // cannot fail
+	return ids.Index(first - 1)
+}
+
+// getCompleteIndex returns the index through which Position needs no entry of the local log.
+func (l *Log) getCompleteIndex() ids.Index {
+	return l.Position.GetCompleteIndex(l.Shard.ShardID(), l.getLogStart())
 }
 
 // Host is the archiver's view of its node. No method blocks.
@@ -339,10 +351,12 @@ func (a *Archiver) startStepLocked(s *session, task *shardTask) {
 	}
 	s.uploadCount++
 	task.uploader.lostThrough = max(task.uploader.lostThrough, task.lostThrough)
+	clusterTime, isConfirmed := a.Host.ReadClusterTime()
 	current := &step{
 		uploader: task.uploader, Log: task.log, archive: s.archive, runtime: a.Runtime, logger: a.Logger, now: a.Runtime.Elapsed(),
 		maxSegmentBytes: min(a.MemoryBytes/(2*maxUploadCount), maxSegmentBytes, a.FileBytes),
 		isStoreSlow:     a.Runtime.Elapsed() < s.slowUntil, openTime: s.openTime,
+		clusterTime: clusterTime, isTimeConfirmed: isConfirmed, retention: time.Duration(s.config.RetentionSeconds) * time.Second,
 	}
 	a.runTaskLocked(s, &task.schedule, current.run, func(err error) {
 		if current.IsLeader && errors.Is(err, errOtherHistory) {
@@ -403,17 +417,18 @@ func (a *Archiver) startRetentionLocked(s *session) {
 	}, func(error) { s.retention.nextTime = a.Runtime.Elapsed() + s.getMaintenanceInterval() })
 }
 
-// GetArchivedIndex returns the index through which the archive needs nothing of group, a final log of shard with the given position.
-func (a *Archiver) GetArchivedIndex(group, shard ids.ShardID, position *pb.ArchivePosition) ids.Index {
+// GetArchivedIndex returns the index through which the archive needs nothing of group, a final log of shard
+// that begins after logStart and has the given position.
+func (a *Archiver) GetArchivedIndex(group, shard ids.ShardID, logStart ids.Index, position *pb.ArchivePosition) ids.Index {
 	if position == nil || position.ArchiveId < a.Host.GetConfig().GetId() {
 		return math.MaxUint64
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.session == nil || a.session.shards[group] == nil {
-		return position.GetCompleteIndex(shard)
+		return position.GetCompleteIndex(shard, logStart)
 	}
-	return max(position.GetCompleteIndex(shard), a.session.shards[group].uploader.filledIndex)
+	return max(position.GetCompleteIndex(shard, logStart), a.session.shards[group].uploader.filledIndex)
 }
 
 // CountUnarchivedLogs returns how many of the node's logs may still grow, or have entries that the archive lacks.
@@ -427,7 +442,7 @@ func (a *Archiver) CountUnarchivedLogs() int {
 		}
 		task := a.session.shards[group]
 		log := &task.log
-		return log.IsFinal && (log.Position == nil || max(log.Position.GetCompleteIndex(log.Shard.ShardID()), task.uploader.filledIndex) >= log.Through)
+		return log.IsFinal && (log.Position == nil || max(log.getCompleteIndex(), task.uploader.filledIndex) >= log.Through)
 	}))
 }
 

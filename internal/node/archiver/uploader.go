@@ -28,7 +28,7 @@ const (
 	takeoverTimeout = 3 * uploadInterval
 	// While its own uploads are slow, the leader's probably are too, and a second copy would only delay them.
 	slowTakeoverTimeout = 5 * time.Minute
-	// Once the upload of missing entries has stalled for newBaseTimeout, the shard gets a new base. After gapTimeout they are given up.
+	// Once the upload of missing entries has stalled for newBaseTimeout, the shard gets a new base. After gapTimeout they are a gap.
 	newBaseTimeout, gapTimeout = archive.MaxUploadDelay, time.Minute
 )
 
@@ -43,6 +43,8 @@ type uploader struct {
 	replaced *archive.SegmentName
 	// pollTime is the time of the last step if that found entries missing, and otherwise zero. So an outage is no part of a stall.
 	pollTime time.Duration
+	// nextGapPollTime is the earliest time of the next pollGaps.
+	nextGapPollTime time.Duration
 	// isAhead means that the last listing had entries beyond the leader's log, or a base of a descendant.
 	isAhead bool
 	// lostThrough, if set, is the end of the log when the archive was found to lack a segment. No base up to it is usable.
@@ -70,6 +72,9 @@ type step struct {
 	maxSegmentBytes int64
 	openTime        time.Duration
 	isStoreSlow     bool
+	clusterTime     ids.Timestamp
+	isTimeConfirmed bool
+	retention       time.Duration
 
 	// archivedTime, if set, is the hybrid time at Position.Index.
 	archivedTime  ids.Timestamp
@@ -85,18 +90,14 @@ func (s *step) run(ctx context.Context) (err error) {
 		err = s.fillArchive(ctx, wasCurrent)
 	} else if err = s.extendArchive(ctx, wasCurrent); err == nil && (s.isCurrent || s.isPositionInOwnSegment()) {
 		// Until a child has a segment, only its spans show that none should hold its position.
-		err = s.pollMissingSpans(ctx, sincePoll)
+		if err = s.pollMissingSpans(ctx, sincePoll); err == nil {
+			err = s.pollGaps(ctx)
+		}
 	}
 	if err == nil || errors.Is(err, errLogChanged) || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return nil // The next step sees the new log.
 	}
 	return fmt.Errorf("archive the log of shard %d: %w", s.Shard.Id, err)
-}
-
-// getLogStart returns the index that precedes the local log.
-func (s *step) getLogStart() ids.Index {
-	first, _ := s.Entries.FirstIndex() // cannot fail
-	return ids.Index(first - 1)
 }
 
 // uploadSegment appends the entries that follow after to content, which is empty or ends there, and uploads it.
@@ -189,6 +190,7 @@ func (s *step) pollMissingSpans(ctx context.Context, elapsed time.Duration) erro
 			s.logger.Warn("the archive has a gap",
 				"shard", s.Shard.Id, "log_of_shard", span.ShardId, "after_index", span.AfterIndex, "through_index", span.ThroughIndex)
 			position.SinceIndex = max(position.SinceIndex, span.ThroughIndex)
+			s.addGap(span)
 			return true
 		}
 		return span.AfterIndex >= span.ThroughIndex
@@ -240,8 +242,8 @@ func (s *step) finishPosition(finishedBase archive.BaseName) *pb.ArchivePosition
 
 // fillArchive uploads the entries of a node that does not lead, unless another node is doing so.
 func (s *step) fillArchive(ctx context.Context, wasLeader bool) error {
-	shard, timeout := s.Shard.ShardID(), takeoverTimeout
-	if index := s.Position.GetCompleteIndex(shard); index > s.filledIndex {
+	timeout := takeoverTimeout
+	if index := s.getCompleteIndex(); index > s.filledIndex {
 		s.filledIndex, s.progressTime = index, s.now
 	}
 	if s.filledIndex >= s.Through {

@@ -34,5 +34,5 @@ func (r *Replica) renewArchiveHold(forced ids.Index) {
 		return
 	}
 	first, _ := r.group.log.FirstIndex()
-	r.logHolds.Put(retention.Hold{Owner: owner, After: max(r.applied.Archive.GetCompleteIndex(r.shardID), ids.Index(first-1), forced)})
+	r.logHolds.Put(retention.Hold{Owner: owner, After: max(r.applied.Archive.GetCompleteIndex(r.shardID, ids.Index(first-1)), ids.Index(first-1), forced)})
 }

@@ -123,6 +123,17 @@ type ArchiveStatus struct {
 	Errors               []string   `json:"errors"`
 	// AwaitsEntries means that a leader expects another node to upload entries that it lacks.
 	AwaitsEntries bool `json:"-"`
+	// Gaps are the entries that the leaders no longer expect. RetainedSpans has a key for each node that has answered.
+	Gaps          []*pb.ArchivePosition_Span            `json:"-"`
+	RetainedSpans map[uint64][]*pb.ArchivePosition_Span `json:"-"`
+}
+
+// MayFillGap reports whether a node without replicas may store entries of one of Gaps.
+func (s *ArchiveStatus) MayFillGap(nodeID uint64) bool {
+	spans, hasAnswered := s.RetainedSpans[nodeID]
+	return slices.ContainsFunc(s.Gaps, func(gap *pb.ArchivePosition_Span) bool {
+		return !hasAnswered || slices.ContainsFunc(spans, gap.Overlaps)
+	})
 }
 
 // GetArchiveStatus asks every live node.
@@ -133,6 +144,7 @@ func GetArchiveStatus(ctx context.Context, admin *adminclient.Client) (*ArchiveS
 		return result, err
 	}
 	result.IsRunning, result.Location, result.RetentionSeconds, result.BaseIntervalSeconds = true, config.Location, config.RetentionSeconds, config.BaseIntervalSeconds
+	result.RetainedSpans = map[uint64][]*pb.ArchivePosition_Span{}
 	var mutex sync.Mutex
 	var restorable keys.RangeSet
 	earliest, since, lagSeconds := int64(math.MaxInt64), int64(0), 0.0
@@ -143,7 +155,11 @@ func GetArchiveStatus(ctx context.Context, admin *adminclient.Client) (*ArchiveS
 		if message := cmp.Or(status.Convert(err).Message(), response.GetArchive().GetError()); message != "" {
 			result.Errors = append(result.Errors, fmt.Sprintf("node %d: %s", node.Id, message))
 		}
+		if response.GetArchive() != nil {
+			result.RetainedSpans[node.Id] = response.Archive.RetainedSpans
+		}
 		for _, shard := range response.GetArchive().GetShards() {
+			result.Gaps = append(result.Gaps, shard.Position.GetGaps()...)
 			result.AwaitsEntries = result.AwaitsEntries || len(shard.Position.GetMissingSpans()) > 0
 			if micros := shard.Position.GetRestorableTimeMicros(); micros != 0 && shard.Position.ArchiveId == config.Id {
 				restorable, earliest = restorable.Add(keys.Range{Start: shard.Start, End: shard.End}), min(earliest, micros)

@@ -60,12 +60,12 @@ type archiveWait struct {
 	isDone bool
 }
 
-func (w *archiveWait) observeStatus(status *backup.ArchiveStatus) {
+func (w *archiveWait) observeStatus(status *backup.ArchiveStatus, nodeID uint64) {
 	through := status.RestorableThrough
 	if through != nil && w.start.IsZero() {
 		w.start = through.Add(time.Duration(*status.LagSeconds * float64(time.Second)))
 	}
-	w.isDone = through != nil && through.After(w.start) && !status.AwaitsEntries
+	w.isDone = through != nil && through.After(w.start) && !status.AwaitsEntries && !status.MayFillGap(nodeID)
 }
 
 // drainNode marks a node as draining and waits until no shard has it as a member.
@@ -103,7 +103,7 @@ func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64,
 			status, err := backup.GetArchiveStatus(ctx, admin)
 			if err != nil {
 				return false, err
-			} else if archived.observeStatus(status); archived.isDone {
+			} else if archived.observeStatus(status, nodeID); archived.isDone {
 				node.Load.UnarchivedLogCount = 0
 			}
 		}

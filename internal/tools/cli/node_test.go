@@ -71,13 +71,28 @@ func TestConfirmDiskIsAdvisedOnlyForUnservedKeys(t *testing.T) {
 func TestDrainEndsOnceLeadersHaveArchivedALaterTime(t *testing.T) {
 	var wait archiveWait
 	isDoneAt := func(seconds int64, awaitsEntries bool) bool {
-		wait.observeStatus(&backup.ArchiveStatus{RestorableThrough: new(time.Unix(seconds, 0)), LagSeconds: new(3.0), AwaitsEntries: awaitsEntries})
+		wait.observeStatus(&backup.ArchiveStatus{RestorableThrough: new(time.Unix(seconds, 0)), LagSeconds: new(3.0), AwaitsEntries: awaitsEntries}, 1)
 		return wait.isDone
 	}
-	wait.observeStatus(&backup.ArchiveStatus{})
+	wait.observeStatus(&backup.ArchiveStatus{}, 1)
 	require.False(t, wait.isDone)
 	require.False(t, isDoneAt(100, false))
 	require.False(t, isDoneAt(102, false))
 	require.False(t, isDoneAt(104, true))
 	require.True(t, isDoneAt(104, false))
+}
+
+func TestDrainWaitsForNodeThatMayFillGap(t *testing.T) {
+	status := &backup.ArchiveStatus{
+		RestorableThrough: new(time.Unix(100, 0)), Gaps: []*pb.ArchivePosition_Span{{ShardId: 2, AfterIndex: 10, ThroughIndex: 20}},
+		RetainedSpans: map[uint64][]*pb.ArchivePosition_Span{
+			1: {{ShardId: 2, AfterIndex: 19, ThroughIndex: 30}},
+			2: {{ShardId: 2, AfterIndex: 20, ThroughIndex: 30}, {ShardId: 3, ThroughIndex: 30}},
+		},
+	}
+	for nodeID, expected := range map[uint64]bool{1: false, 2: true, 3: false} {
+		wait := archiveWait{start: time.Unix(90, 0)}
+		wait.observeStatus(status, nodeID)
+		require.Equal(t, expected, wait.isDone, "node %d", nodeID)
+	}
 }
