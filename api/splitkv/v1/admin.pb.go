@@ -2617,8 +2617,11 @@ type ReadShardResponse struct {
 	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,5,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
 	// In the first message: the shard was restored without results that would not have expired yet.
 	LacksIdempotencyResults bool `protobuf:"varint,6,opt,name=lacks_idempotency_results,json=lacksIdempotencyResults,proto3" json:"lacks_idempotency_results,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Ascending, and before the first record: the keys whose writes are read as aborted because of the request's lost_shards.
+	// Those writes may have been acknowledged. A node of v0.5.0 sends none.
+	LockedKeys    [][]byte `protobuf:"bytes,80,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadShardResponse) Reset() {
@@ -2691,6 +2694,13 @@ func (x *ReadShardResponse) GetLacksIdempotencyResults() bool {
 		return x.LacksIdempotencyResults
 	}
 	return false
+}
+
+func (x *ReadShardResponse) GetLockedKeys() [][]byte {
+	if x != nil {
+		return x.LockedKeys
+	}
+	return nil
 }
 
 type WritePieceRequest struct {
@@ -2963,14 +2973,16 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x17accepts_missing_results\x18\x04 \x01(\bR\x15acceptsMissingResults\x122\n" +
 	"\vlost_shards\x18P \x03(\v2\x11.splitkv.v1.ShardR\n" +
 	"lostShards\x12\x11\n" +
-	"\x03end\x18\xbe\x01 \x01(\fR\x03end\"\xaf\x02\n" +
+	"\x03end\x18\xbe\x01 \x01(\fR\x03end\"\xd0\x02\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12,\n" +
 	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12N\n" +
 	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x12:\n" +
-	"\x19lacks_idempotency_results\x18\x06 \x01(\bR\x17lacksIdempotencyResults\"\x8d\x01\n" +
+	"\x19lacks_idempotency_results\x18\x06 \x01(\bR\x17lacksIdempotencyResults\x12\x1f\n" +
+	"\vlocked_keys\x18P \x03(\fR\n" +
+	"lockedKeys\"\x8d\x01\n" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +

@@ -905,6 +905,15 @@ func (m *ReadShardResponse) CloneVT() *ReadShardResponse {
 		}
 		r.IdempotencyResults = tmpContainer
 	}
+	if rhs := m.LockedKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LockedKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2188,6 +2197,15 @@ func (this *ReadShardResponse) EqualVT(that *ReadShardResponse) bool {
 	}
 	if this.LacksIdempotencyResults != that.LacksIdempotencyResults {
 		return false
+	}
+	if len(this.LockedKeys) != len(that.LockedKeys) {
+		return false
+	}
+	for i, vx := range this.LockedKeys {
+		vy := that.LockedKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4535,6 +4553,17 @@ func (m *ReadShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LockedKeys) > 0 {
+		for iNdEx := len(m.LockedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LockedKeys[iNdEx])
+			copy(dAtA[i:], m.LockedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LockedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.LacksIdempotencyResults {
 		i--
 		if m.LacksIdempotencyResults {
@@ -5549,6 +5578,12 @@ func (m *ReadShardResponse) SizeVT() (n int) {
 	}
 	if m.LacksIdempotencyResults {
 		n += 2
+	}
+	if len(m.LockedKeys) > 0 {
+		for _, b := range m.LockedKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10940,6 +10975,38 @@ func (m *ReadShardResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksIdempotencyResults = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedKeys = append(m.LockedKeys, make([]byte, postIndex-iNdEx))
+			copy(m.LockedKeys[len(m.LockedKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16519,6 +16586,37 @@ func (m *ReadShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksIdempotencyResults = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedKeys = append(m.LockedKeys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

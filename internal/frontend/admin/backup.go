@@ -183,6 +183,11 @@ func sendShard(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*
 		}
 		return sendErr == nil
 	}
+	for _, key := range reader.ListUndecidedKeys(start, request.LostShards) {
+		if batch.LockedKeys = append(batch.LockedKeys, key); !sendIfFull(len(key)) {
+			return sendErr
+		}
+	}
 	err := reader.Scan(start, func(record *pb.Record) bool {
 		batch.Records = append(batch.Records, record)
 		return sendIfFull(record.SizeVT())

@@ -13,7 +13,9 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 type emptySource struct{ kv.RowSource }
@@ -58,4 +60,28 @@ func TestShardWithMissingResultsRefusesCallerThatIgnoresThem(t *testing.T) {
 	require.True(t, responses[0].LacksIdempotencyResults)
 	require.False(t, responses[1].LacksIdempotencyResults)
 	require.Equal(t, 3, closeCount)
+}
+
+func TestReadNamesWritesThatOnlyLostShardCanDecide(t *testing.T) {
+	var locks txntable.Table
+	for index, intent := range []struct {
+		key, home string
+		mode      statepb.TxnLock_Mode
+	}{
+		{"a", "cart", statepb.TxnLock_MODE_PUT}, {"seat/1", "cart", statepb.TxnLock_MODE_PUT}, {"seat/2", "order", statepb.TxnLock_MODE_PUT},
+		{"seat/3", "cart", statepb.TxnLock_MODE_SHARED}, {"seat/4", "cart", statepb.TxnLock_MODE_RESERVED},
+		{"seat/4", "cart", statepb.TxnLock_MODE_RESERVED}, {"zone", "cart", statepb.TxnLock_MODE_PUT},
+	} {
+		locks.ApplyChange(&statepb.TxnChange{Intent: &statepb.TxnIntent{
+			Attempt: &pb.TxnAttempt{IdLow: uint64(index + 1), Home: []byte(intent.home)}, Locks: []*statepb.TxnLock{{Key: []byte(intent.key), Mode: intent.mode}},
+		}})
+	}
+	reader := &kv.ShardReader{Shard: &pb.Shard{End: []byte("z")}, Reader: kv.Reader{Source: emptySource{}, Locks: &locks}, Close: func() {}}
+	var lockedKeys [][]byte
+	request := &pb.ReadShardRequest{Start: []byte("s"), LostShards: []*pb.Shard{{Start: []byte("c"), End: []byte("d")}}}
+	require.NoError(t, sendShard(reader, request, func(response *pb.ReadShardResponse) error {
+		lockedKeys = append(lockedKeys, response.LockedKeys...)
+		return nil
+	}))
+	require.Equal(t, [][]byte{[]byte("seat/1"), []byte("seat/4")}, lockedKeys)
 }

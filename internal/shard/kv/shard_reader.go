@@ -38,12 +38,29 @@ type ShardReader struct {
 // HasEarlierIntent reports whether the snapshot still has one of the intents of earlier, other than those that lostShards decide.
 func (s *ShardReader) HasEarlierIntent(earlier *txntable.Table, lostShards []*pb.Shard) bool {
 	for intent := range earlier.Intents {
-		isHome := func(shard *pb.Shard) bool { return shard.Range().Contains(intent.Attempt.Home) }
-		if s.Reader.Locks.FindIntent(intent.Locks[0].Key, intent.Attempt.ID()) != nil && !slices.ContainsFunc(lostShards, isHome) {
+		if s.Reader.Locks.FindIntent(intent.Locks[0].Key, intent.Attempt.ID()) != nil && !hasHomeIn(intent, lostShards) {
 			return true
 		}
 	}
 	return false
+}
+
+func hasHomeIn(intent *statepb.TxnIntent, shards []*pb.Shard) bool {
+	return slices.ContainsFunc(shards, func(shard *pb.Shard) bool { return shard.Range().Contains(intent.Attempt.Home) })
+}
+
+// ListUndecidedKeys returns, in order, the shard's keys from start on that have a write which only lostShards can decide.
+func (s *ShardReader) ListUndecidedKeys(start []byte, lostShards []*pb.Shard) (undecided [][]byte) {
+	if len(lostShards) == 0 {
+		return nil
+	}
+	s.Reader.Locks.VisitLocks(start, func(lock txntable.HeldLock) bool {
+		if lock.Mode != statepb.TxnLock_MODE_SHARED && s.Shard.Range().Contains(lock.Key) && hasHomeIn(lock.Intent, lostShards) {
+			undecided = append(undecided, bytes.Clone(lock.Key))
+		}
+		return true
+	})
+	return slices.CompactFunc(undecided, bytes.Equal)
 }
 
 // CommitIntents makes Scan include the writes of the attempts in commits, as their releases

@@ -50,7 +50,9 @@ type Descriptor struct {
 	SHA256      string      `json:"sha256"`
 	// IsMissing marks the empty piece of a shard that did not serve.
 	IsMissing bool `json:"missing,omitempty"`
-	// LacksIdempotencyResults is set only in the progress file, and in a manifest with a missing piece. Any other says it with its format version.
+	// LockedKeys ascend. Each may lack an acknowledged write of a transaction whose home did not serve.
+	LockedKeys [][]byte `json:"locked_keys,omitempty"`
+	// LacksIdempotencyResults is set only in the progress file, and in a manifest with a missing piece or a locked key. Any other says it with its format version.
 	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
 }
 

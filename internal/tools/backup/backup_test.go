@@ -109,8 +109,8 @@ func TestManifestChecks(t *testing.T) {
 
 	_, err = decodeManifest(bytes.Replace(data, []byte(`"last_version": 0`), []byte(`"last_version": 1`), 1))
 	require.ErrorIs(t, err, ErrCorrupt)
-	_, err = decodeManifest([]byte(`{"pieces": "another type", "format_version": 4}`))
-	require.ErrorContains(t, err, "backup has format version 4")
+	_, err = decodeManifest([]byte(`{"pieces": "another type", "format_version": 5}`))
+	require.ErrorContains(t, err, "backup has format version 5")
 	for index := range manifest.Pieces {
 		incomplete := Manifest{Pieces: slices.Delete(slices.Clone(manifest.Pieces), index, index+1)}
 		require.ErrorContains(t, incomplete.checkTiling(), "do not tile")

@@ -127,6 +127,9 @@ func (w *pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *p
 			written.LacksIdempotencyResults = message.LacksIdempotencyResults
 			checker = piece.NewChecker(written)
 		}
+		for _, key := range message.LockedKeys {
+			written.LockedKeys = append(written.LockedKeys, bytes.Clone(key))
+		}
 		if len(message.Records)+len(message.IdempotencyResults) == 0 {
 			return nil
 		}

@@ -157,6 +157,7 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 	for _, piece := range s.earlier.Manifest.Pieces {
 		if overlap := span.Intersect(piece.GetRange()); overlap.Contains(overlap.Start) {
 			pieces, header.LastVersion = append(pieces, piece), max(header.LastVersion, uint64(piece.LastVersion))
+			header.LockedKeys = append(header.LockedKeys, slices.DeleteFunc(slices.Clone(piece.LockedKeys), func(key []byte) bool { return !span.Contains(key) })...)
 		}
 	}
 	if err := visit(header); err != nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // leaderlessSource serves no shard until electionTime.
@@ -36,4 +38,40 @@ func TestShardInElectionDoesNotCountAsLost(t *testing.T) {
 		require.ErrorContains(t, checkOutage(7*time.Second), "shard 2 is not lost")
 		require.NoError(t, checkOutage(time.Hour))
 	})
+}
+
+// lockedSource reports lockedKey to a read that names lost shards.
+type lockedSource struct {
+	Source
+	lockedKey []byte
+}
+
+func (s lockedSource) ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
+	return s.Source.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
+		if len(request.LostShards) > 0 && message.Shard != nil && message.Shard.Range().Contains(s.lockedKey) {
+			message.LockedKeys = [][]byte{s.lockedKey}
+		}
+		return visit(message)
+	})
+}
+
+func TestBackupNamesKeysThatLostShardKeepsLocked(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		source, directory := newFilledSource(t, newFakeCluster("\x40")), t.TempDir()
+		lockedKey, otherKey := []byte("\x01seat"), []byte("\x01zone")
+		if source.findLostRoute(lockedKey) != nil {
+			lockedKey, otherKey = lockedKey[1:], otherKey[1:]
+		}
+		if source.Source = (lockedSource{source.Source, lockedKey}); isPartial {
+			source.earlier = nil
+		}
+		_, err := Create(t.Context(), source, directory, CreateOptions{PerShard: true}, new(Progress))
+		require.NoError(t, err)
+		opened, err := openBackup(t.Context(), directory, keys.GetPartitionRange(otherKey))
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{lockedKey}, opened.Manifest.ListLockedKeys())
+		require.False(t, opened.Manifest.HasAllIdempotencyResults())
+		_, err = openBackup(t.Context(), directory, keys.GetPartitionRange(lockedKey))
+		require.Equal(t, isPartial, errors.Is(err, ErrPartial))
+	}
 }

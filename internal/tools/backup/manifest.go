@@ -23,7 +23,9 @@ const (
 	formatVersionWithoutResults = 1
 	// formatVersionWithGaps keeps a release that knows no missing piece from calling the backup corrupt.
 	formatVersionWithGaps = 3
-	manifestName          = "manifest.json"
+	// formatVersionWithLockedKeys does the same for Piece.LockedKeys.
+	formatVersionWithLockedKeys = 4
+	manifestName                = "manifest.json"
 )
 
 // ErrCorrupt marks a backup that fails verification.
@@ -111,9 +113,9 @@ func decodeManifest(data []byte) (*Manifest, error) {
 	// A field of another type, as a newer format may have, does not stop the decoder.
 	err := json.Unmarshal(data, manifest)
 	switch {
-	case manifest.FormatVersion > formatVersionWithGaps:
+	case manifest.FormatVersion > formatVersionWithLockedKeys:
 		return nil, fmt.Errorf("backup has format version %d, but this program reads up to version %d",
-			manifest.FormatVersion, formatVersionWithGaps)
+			manifest.FormatVersion, formatVersionWithLockedKeys)
 	case err == nil && manifest.SHA256 != manifest.computeDigest():
 		err = errors.New("checksum mismatch")
 	case err == nil:

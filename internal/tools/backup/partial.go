@@ -58,11 +58,26 @@ func (m Manifest) ListMissingRanges() (missing []keys.Range) {
 	return missing
 }
 
-// checkCovers refuses a partial backup that lacks any key of ranges.
+// ListLockedKeys returns, in order, the keys that may lack an acknowledged write although their shards served.
+func (m Manifest) ListLockedKeys() (locked [][]byte) {
+	for _, piece := range m.Pieces {
+		locked = append(locked, piece.LockedKeys...)
+	}
+	return locked
+}
+
+// checkCovers refuses a partial backup that lacks any key of ranges, or may lack a write of one.
 func (m Manifest) checkCovers(ranges ...keys.Range) error {
 	missing := slices.DeleteFunc(m.ListMissingRanges(), func(span keys.Range) bool { return !slices.ContainsFunc(ranges, span.Overlaps) })
 	if len(missing) > 0 {
 		return fmt.Errorf("%w: it lacks keys %v", ErrPartial, missing)
+	}
+	// The lost shards of a backup without missing ranges were declared lost for good, so nothing can decide its locked keys.
+	locked := slices.DeleteFunc(m.ListLockedKeys(), func(key []byte) bool {
+		return !slices.ContainsFunc(ranges, func(span keys.Range) bool { return span.Contains(key) })
+	})
+	if len(locked) > 0 && len(m.ListMissingRanges()) > 0 {
+		return fmt.Errorf("%w: %d locked keys may lack an acknowledged write, such as %.100q", ErrPartial, len(locked), locked[0])
 	}
 	return nil
 }

@@ -253,11 +253,13 @@ func (b *unfinishedBackup) finish(ctx context.Context) (*Manifest, error) {
 		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
 		ClusterID: b.header.ClusterID, HasCheckedResults: b.header.HasCheckedResults && b.header.Capture == nil,
 	}
-	if len(manifest.ListMissingRanges()) > 0 {
+	if len(manifest.ListLockedKeys()) > 0 {
+		manifest.FormatVersion = formatVersionWithLockedKeys
+	} else if len(manifest.ListMissingRanges()) > 0 {
 		manifest.FormatVersion = formatVersionWithGaps
 	}
 	for index := range manifest.Pieces {
-		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults && manifest.FormatVersion != formatVersionWithGaps {
+		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults && manifest.FormatVersion < formatVersionWithGaps {
 			manifest.FormatVersion, piece.LacksIdempotencyResults = formatVersionWithoutResults, false
 			manifest.IsConsistent = false // That format lacks the field, so its readers would compute another digest.
 		}

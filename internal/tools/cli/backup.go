@@ -57,19 +57,17 @@ otherwise, and shards may split or move meanwhile. It needs the admin role.`,
 			} else {
 				createOptions.PerShard = true
 			}
-			var missing []keys.Range
-			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
-				manifest, err := backup.Create(command.Context(), source, arguments[0], createOptions, progress)
-				if err == nil {
+			var manifest *backup.Manifest
+			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) (err error) {
+				if manifest, err = backup.Create(command.Context(), source, arguments[0], createOptions, progress); err == nil {
 					warnOfMissingResults(command, manifest)
-					missing = manifest.ListMissingRanges()
 				}
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			return options.printSummary(command, summary.addMissingRanges(missing))
+			return options.printSummary(command, summary.addOmissions(manifest))
 		}),
 	}
 	command.Flags().BoolVar(&createOptions.Resume, "resume", false, "if DIRECTORY holds an unfinished backup, continue it")
@@ -157,7 +155,7 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 			if err != nil {
 				return err
 			}
-			return options.printSummary(command, summary.addMissingRanges(verified.Manifest.ListMissingRanges()))
+			return options.printSummary(command, summary.addOmissions(verified.Manifest))
 		}
 		return options.withClient(ctx, bulkClientConfig, func(store *client.Client) error {
 			// Restore checks this too, but verification can take hours.
@@ -188,7 +186,7 @@ DIRECTORY may be s3://BUCKET/PREFIX. If it holds an archive, --as-of selects the
 			if err != nil {
 				return err
 			}
-			return options.printSummary(command, summary.addMissingRanges(verified.Manifest.ListMissingRanges()))
+			return options.printSummary(command, summary.addOmissions(verified.Manifest))
 		})
 	}
 	return command

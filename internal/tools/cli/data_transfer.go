@@ -30,7 +30,9 @@ type transferSummary struct {
 	Seconds     float64 `json:"seconds"`
 	// MissingRanges are those that a partial backup or export lacks.
 	MissingRanges []missingRange `json:"missing_ranges,omitempty"`
-	verb          string
+	// LockedKeys are in a backup, but may lack the write of a transaction whose home did not serve.
+	LockedKeys [][]byte `json:"locked_keys_base64,omitempty"`
+	verb       string
 }
 
 type missingRange struct {
@@ -43,6 +45,11 @@ func (s transferSummary) addMissingRanges(ranges []keys.Range) transferSummary {
 		s.MissingRanges = append(s.MissingRanges, missingRange(span))
 	}
 	return s
+}
+
+func (s transferSummary) addOmissions(manifest *backup.Manifest) transferSummary {
+	s.LockedKeys = manifest.ListLockedKeys()
+	return s.addMissingRanges(manifest.ListMissingRanges())
 }
 
 func (s transferSummary) String() string {
@@ -68,7 +75,7 @@ func runTransfer(command *cobra.Command, verb string, transfer func(*backup.Prog
 	var progress backup.Progress
 	startedAt := time.Now()
 	summarize := func() transferSummary {
-		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), nil, verb}
+		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), nil, nil, verb}
 	}
 	result := make(chan error, 1)
 	go func() { result <- transfer(&progress) }()
@@ -115,5 +122,8 @@ func (o *globalOptions) printSummary(command *cobra.Command, summary transferSum
 func (s transferSummary) printMissingRanges(output io.Writer) {
 	for _, span := range s.MissingRanges {
 		fmt.Fprintf(output, "missing: keys %v\n", keys.Range(span))
+	}
+	for _, key := range s.LockedKeys {
+		fmt.Fprintf(output, "locked: key %q may lack an acknowledged write\n", key)
 	}
 }
