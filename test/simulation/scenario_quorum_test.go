@@ -162,3 +162,25 @@ func TestSnapshotRestartsAfterLeaderDiscardsItsStateWithinTerm(t *testing.T) {
 		s.waitUntilHealthy()
 	}, withShortLog)
 }
+
+func TestVotersSnapshotBecomesUrgentWhenTheMajorityNeedsIt(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, []scenarioOption{withUniformDisks, withShortLog})
+	s.killUntilSnapshotIsNeeded(s.follower)
+	var isUrgent bool
+	s.Network.Drop(func(p *Packet) bool {
+		if p.To == s.follower && p.Message.Snapshot.GetOffer().GetShard().GetId() == s.parentID {
+			isUrgent = p.Message.Snapshot.BlocksCommits
+		}
+		return false
+	})
+	pulls := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
+	s.follower.Start()
+	s.WaitUntil("the follower pulls a chunk", func() bool { return len(pulls.Packets) > 0 })
+	s.RunFor(time.Second)
+	s.False(isUrgent)
+	s.other.Kill()
+	s.True(s.RunUntil(func() bool { return isUrgent }, 2*time.Second))
+	pulls.Release()
+	s.Check()
+}

@@ -3151,8 +3151,10 @@ type SnapshotMessage struct {
 	WrittenCount uint64 `protobuf:"varint,94,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
 	// Set with accept: for how long in all the receiver has had nothing to do but wait for the sender.
 	SenderWaitMicros int64 `protobuf:"varint,310,opt,name=sender_wait_micros,json=senderWaitMicros,proto3" json:"sender_wait_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with offer: the shard commits nothing until the snapshot is installed, so it counts as urgent.
+	BlocksCommits bool `protobuf:"varint,312,opt,name=blocks_commits,json=blocksCommits,proto3" json:"blocks_commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotMessage) Reset() {
@@ -3274,6 +3276,13 @@ func (x *SnapshotMessage) GetSenderWaitMicros() int64 {
 		return x.SenderWaitMicros
 	}
 	return 0
+}
+
+func (x *SnapshotMessage) GetBlocksCommits() bool {
+	if x != nil {
+		return x.BlocksCommits
+	}
+	return false
 }
 
 type SnapshotOffer struct {
@@ -4198,7 +4207,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xc4\x04\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xec\x04\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -4214,7 +4223,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"pull_count\x18] \x01(\x04R\tpullCount\x12#\n" +
 	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\x12-\n" +
-	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicrosJ\x06\b\xb7\x02\x10\xb8\x02\"\x9e\x03\n" +
+	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicros\x12&\n" +
+	"\x0eblocks_commits\x18\xb8\x02 \x01(\bR\rblocksCommitsJ\x06\b\xb7\x02\x10\xb8\x02\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -977,6 +977,7 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.PullCount = m.PullCount
 	r.WrittenCount = m.WrittenCount
 	r.SenderWaitMicros = m.SenderWaitMicros
+	r.BlocksCommits = m.BlocksCommits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2699,6 +2700,9 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 		return false
 	}
 	if this.SenderWaitMicros != that.SenderWaitMicros {
+		return false
+	}
+	if this.BlocksCommits != that.BlocksCommits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5904,6 +5908,18 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlocksCommits {
+		i--
+		if m.BlocksCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SenderWaitMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderWaitMicros))
 		i--
@@ -7818,6 +7834,9 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	}
 	if m.SenderWaitMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SenderWaitMicros))
+	}
+	if m.BlocksCommits {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14907,6 +14926,26 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 312:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BlocksCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23162,6 +23201,26 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 312:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BlocksCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

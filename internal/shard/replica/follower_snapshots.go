@@ -7,6 +7,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/membership"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
@@ -126,6 +127,7 @@ func (f *followers) tickSnapshots() {
 			f.cancelSeeds(id)
 		}
 		if state.transfer != nil {
+			state.transfer.SetBlocksCommits(member.IsVoter() && !f.hasMajorityWithoutSnapshots())
 			byteCount, totalBytes := state.transfer.GetProgress()
 			if hasLostRace := state.createsReplica && hasStore && len(state.seeds) > 0 && byteCount < totalBytes; member == nil || hasLostRace {
 				state.transfer.Cancel()
@@ -140,6 +142,13 @@ func (f *followers) tickSnapshots() {
 			f.advanceRace(member)
 		}
 	}
+}
+
+// hasMajorityWithoutSnapshots counts the voters that answer, and wait for no snapshot.
+func (f *followers) hasMajorityWithoutSnapshots() bool {
+	return raftgroup.HasQuorum(f.leader.replica.applied.Shard, func(member *pb.Replica) bool {
+		return f.isResponsive(member.ReplicaID()) && !slices.Contains(f.snapshotTargets, member.ReplicaID())
+	})
 }
 
 // isSendingSnapshot reports whether a member has accepted a snapshot, and does not have all of it yet.

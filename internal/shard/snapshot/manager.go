@@ -192,7 +192,7 @@ func (m *Manager) GetIncomingCount() int {
 func (m *Manager) newTransfer(id uint64, peer ids.NodeID, offer *peerpb.SnapshotOffer) *Transfer {
 	return &Transfer{
 		Options: &m.options, manager: m, queue: env.NewQueue(m.options.Runtime), id: id, peer: peer, offer: offer,
-		rank: newRank(offer, m.options.Runtime.Elapsed()),
+		initialRank: newRank(offer, m.options.Runtime.Elapsed()),
 	}
 }
 

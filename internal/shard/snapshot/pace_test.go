@@ -70,6 +70,20 @@ func TestUrgentLearnerIsNotPaced(t *testing.T) {
 	require.Less(t, durations[true], durations[false]/2)
 }
 
+func TestSnapshotIsNotPacedWhileItBlocksCommits(t *testing.T) {
+	f := newFixture(t, 1)
+	f.receiver.options.BytesPerSecond = 4 << 30
+	f.intercept = func(message *peerpb.SnapshotMessage) int { return map[bool]int{true: 1}[message.Chunk == nil] }
+	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}}, func(_ bool, opened func(Stream, error)) {
+		opened(&fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 100)}, nil)
+	}, func(error) {})
+	for _, blocksCommits := range []bool{false, true, false} {
+		transfer.SetBlocksCommits(blocksCommits)
+		f.RunFor(2 * repeatInterval)
+		require.Equal(t, blocksCommits, f.receiver.transfers[transfer.id].end.(*receiver).getRate() == 4<<30)
+	}
+}
+
 func TestSenderWaitExcludesTheReceiversOwnPace(t *testing.T) {
 	for _, isSenderSlow := range []bool{false, true} {
 		f := newFixture(t, 1)

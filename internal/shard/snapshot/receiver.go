@@ -124,6 +124,7 @@ func (r *receiver) recordArrival(index uint64) {
 func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 	if message.Offer != nil {
 		r.senderPace, r.senderAcceptsPullCount = message.Pace, message.AcceptsPullCount
+		r.blocksCommits.Store(message.BlocksCommits)
 	}
 	switch chunk := message.Chunk; {
 	case message.Offer != nil && !r.isAccepted:
@@ -182,7 +183,7 @@ func (r *receiver) getRate() int64 {
 	if r.waits.lacksDiskTurn {
 		return min(r.BytesPerSecond, waitingBytesPerSecond)
 	}
-	if r.rank.isUrgent {
+	if r.getRank().isUrgent {
 		return r.BytesPerSecond
 	}
 	return r.pacer.getRate(r.BytesPerSecond)
@@ -196,7 +197,7 @@ func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 	}
 	recentChunks := max(r.lastIntervalChunks, r.nextWrite-r.intervalStart)
 	initialChunks := uint64(pacedWindowChunks)
-	if r.rank.isUrgent || r.pacer.isUnlimited {
+	if r.getRank().isUrgent || r.pacer.isUnlimited {
 		initialChunks = minWindowChunks
 	}
 	windowChunks = min(initialChunks+recentChunks, max(maxWindowChunks/uint64(r.manager.GetIncomingCount()), minWindowChunks))
@@ -310,7 +311,7 @@ func (r *receiver) writeChunk(chunk *peerpb.SnapshotChunk) error {
 	if offset == 0 {
 		digest = fileDigest{}
 		category := vfs.WriteCategoryUnspecified
-		if r.rank.isUrgent {
+		if r.getRank().isUrgent {
 			category = diskio.UrgentCategory
 		} else if r.pacer.isUnlimited {
 			category = diskio.IdleCategory

@@ -65,7 +65,7 @@ func (r *receiver) updateDiskTurn() {
 	r.manager.mu.Lock()
 	defer r.manager.mu.Unlock()
 	for _, other := range r.manager.transfers { // The iterations are independent, so map order has no effect.
-		if other, isIncoming := other.end.(*receiver); isIncoming && other.rank.compare(r.rank) < 0 && other.waits.isDiskBound.Load() {
+		if other, isIncoming := other.end.(*receiver); isIncoming && other.getRank().compare(r.getRank()) < 0 && other.waits.isDiskBound.Load() {
 			w.lacksDiskTurn = true
 		}
 	}

@@ -43,7 +43,7 @@ func (r *receiver) rereadAndInstall(names []string) error {
 		return r.install()
 	}
 	batch := names[:1]
-	if r.pacer.isUnlimited || r.rank.isUrgent {
+	if r.pacer.isUnlimited || r.getRank().isUrgent {
 		batch = names[:min(idleRereadCount, len(names))]
 	}
 	r.runStep(func(done func(error)) {

@@ -26,7 +26,7 @@ type sender struct {
 // repeat also tells a receiver that is paced or installing that the sender is alive.
 func (s *sender) repeat() {
 	delays := &s.manager.delays
-	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), AcceptsPullCount: true})
+	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), AcceptsPullCount: true, BlocksCommits: s.blocksCommits.Load()})
 }
 
 func (*sender) recordTask(time.Duration) {}
@@ -99,7 +99,7 @@ func (s *sender) continueStream() {
 
 func (s *sender) startReader(reader *streamReader) {
 	s.runStep(func(done func(error)) {
-		s.manager.steps.submit(job{rank: s.rank, runStep: func() (hasResult, hasMore bool) {
+		s.manager.steps.submit(job{rank: s.getRank(), runStep: func() (hasResult, hasMore bool) {
 			var err error
 			if step := reader.findStep(); step != nil && !s.isStopping.Load() {
 				hasResult, err = step()

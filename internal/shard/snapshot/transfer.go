@@ -19,7 +19,9 @@ type Transfer struct {
 	queue   *env.Queue
 	id      uint64
 	peer    ids.NodeID
-	rank    rank
+	// initialRank disregards blocksCommits, which a receiver takes from its sender.
+	initialRank   rank
+	blocksCommits atomic.Bool
 
 	byteCount, totalBytes, index atomic.Uint64
 	senderWait                   atomic.Int64 // a time.Duration
@@ -52,6 +54,13 @@ type end interface {
 
 // Cancel ends the transfer with an error.
 func (t *Transfer) Cancel() { t.post(func() { t.finish(errClosed) }) }
+
+// SetBlocksCommits makes an outgoing transfer urgent while no majority can do without its receiver.
+func (t *Transfer) SetBlocksCommits(blocksCommits bool) { t.blocksCommits.Store(blocksCommits) }
+
+func (t *Transfer) getRank() rank {
+	return rank{isUrgent: t.initialRank.isUrgent || t.blocksCommits.Load(), dueTime: t.initialRank.dueTime}
+}
 
 // GetProgress returns the bytes moved so far, and in all.
 func (t *Transfer) GetProgress() (byteCount, totalBytes uint64) {
