@@ -44,26 +44,33 @@ func (l *Log) IndexSegments(keepBytes int64) {
 		if old.mayHaveIndexFile.Swap(true) {
 			continue
 		}
-		s.indexCount.Add(1)
-		s.queue.Post(func() {
-			defer s.indexCount.Add(-1)
-			if err := s.indexSegment(old); err != nil {
-				l.options.Logger.Warn("cannot index a segment of the raft log", "segment", old.number.String(), "error", err)
+		s.postIndexWrite(old, func() ([]byte, error) {
+			content, err := s.readSealedContent(old)
+			if err != nil {
+				return nil, err
 			}
+			return s.buildIndexFile(old, content)
 		})
 	}
 }
 
-func (s *segmentSet) indexSegment(sealed *segment) error {
-	content, err := s.readLiveSegment(sealed)
-	if content == nil {
-		return err
-	}
-	index, err := s.buildIndexFile(sealed, content)
-	if err != nil {
-		return err
-	}
-	return sealed.writeIndexFile(index)
+// postIndexWrite requires sealed.mayHaveIndexFile.
+func (s *segmentSet) postIndexWrite(sealed *segment, buildIndex func() ([]byte, error)) {
+	s.indexCount.Add(1)
+	s.postSlowTask(slowTask{segment: sealed, run: func() error {
+		index, err := buildIndex()
+		if err != nil {
+			return err
+		}
+		return diskio.WriteFile(s.fs, sealed.path+indexFileSuffix, index, vfs.WriteCategoryUnspecified)
+	}, finish: func(isLive bool, err error) {
+		if s.indexCount.Add(-1); !isLive && !s.isClosed {
+			err = sealed.removeIndexFile() // freeSegment may have preceded the write.
+		}
+		if err != nil && !s.isClosed {
+			s.log.options.Logger.Warn("cannot index a segment of the raft log", "segment", sealed.number.String(), "error", err)
+		}
+	}})
 }
 
 func (s *segmentSet) buildIndexFile(sealed *segment, content []byte) ([]byte, error) {
@@ -75,11 +82,6 @@ func (s *segmentSet) buildIndexFile(sealed *segment, content []byte) ([]byte, er
 		return nil, fmt.Errorf("%w: the batch at offset %d is invalid", ErrCorrupt, summary.usedBytes)
 	}
 	return encodeIndexFile(sealed, summary), nil
-}
-
-func (s *segment) writeIndexFile(index []byte) error {
-	s.mayHaveIndexFile.Store(true)
-	return diskio.WriteFile(s.fs, s.path+indexFileSuffix, index, vfs.WriteCategoryUnspecified)
 }
 
 func encodeIndexFile(sealed *segment, summary *segmentSummary) []byte {
