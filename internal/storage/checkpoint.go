@@ -17,7 +17,7 @@ import (
 func (s *Store) WriteCheckpoint(directory string) (index ids.Index, err error) {
 	minIndex := s.DurableIndex()
 	var state []byte
-	if err = s.db.Link(directory, nil); err == nil {
+	if err = s.db.Link(directory); err == nil {
 		state, err = s.engine.shared.ReadCheckpointState(directory)
 	}
 	if err == nil {

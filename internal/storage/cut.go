@@ -8,20 +8,35 @@ import (
 	"github.com/finchline/splitkv/internal/storage/health"
 )
 
-// CutByLink creates a store in directory with the durable rows in spans, which
-// must be in order, and the durable state. It shares its files and their loaded
-// table index with s, and its compactions are paused. CutByLink must run on the
-// I/O queue.
-func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
-	db, err := s.db.Cut(directory, spans, func(state []byte) error {
+// LinkCut creates a store in directory with its parent's durable rows in spans, which
+// must be in order, and the durable state. The store shares its files and their loaded
+// table index with the parent, and its compactions are paused. It is safe for concurrent use.
+type LinkCut func(directory string, spans []keys.Span) (*Store, error)
+
+// RunLinkCuts lists the tables of s once, and calls cutAll with a LinkCut that is valid during that call. It must run on the I/O queue.
+func (s *Store) RunLinkCuts(cutAll func(LinkCut) error) error {
+	checkState := func(state []byte) error {
 		_, err := s.checkCheckpointState(state, s.DurableIndex())
 		return err
-	})
-	var child *Store
-	if err == nil {
-		child, err = s.engine.newStore(db)
 	}
-	s.diagnoseWriteError(err)
+	return s.db.RunCuts(func(cutter *database.Cutter) error {
+		return cutAll(func(directory string, spans []keys.Span) (child *Store, _ error) {
+			db, err := cutter.Cut(directory, spans, checkState)
+			if err == nil {
+				child, err = s.engine.newStore(db)
+			}
+			s.diagnoseWriteError(err)
+			return child, err
+		})
+	})
+}
+
+// CutByLink is RunLinkCuts for one child.
+func (s *Store) CutByLink(directory string, spans []keys.Span) (child *Store, _ error) {
+	err := s.RunLinkCuts(func(cut LinkCut) (err error) {
+		child, err = cut(directory, spans)
+		return err
+	})
 	return child, err
 }
 

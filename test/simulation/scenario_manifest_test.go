@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 var eachCut = map[string]pb.Cut{"link": pb.Cut_CUT_LINK, "copy": pb.Cut_CUT_COPY}
@@ -18,20 +17,60 @@ func (s *scenario) waitForRepair(m *Machine) {
 	s.WaitUntil(m.Name+" repairs a replica", func() bool {
 		return s.failpointCounts[m]["snapshot.install.after"]+s.failpointCounts[m]["reinstate.before"] > 0
 	})
-	s.waitUntilHealthy()
 }
 
-func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
+// requireChildrenFromOwnFiles checks that m's children have their rows after a restart, and without a snapshot.
+func (s *scenario) requireChildrenFromOwnFiles(m *Machine, split *pb.Split) {
+	s.waitForParentDeletion(s.Machines...)
+	m.Kill()
+	m.Start()
+	s.waitUntilHealthy()
+	s.transferLeader(split.LeftId, m)
+	s.transferLeader(split.RightId, m)
+	s.requireValue(leftKey, "0")
+	s.requireValue(rightKey, "0")
+	s.Zero(s.failpointCounts[m]["snapshot.install.after"] + s.failpointCounts[m]["reinstate.before"])
+}
+
+// A link cut, to which a failed copy falls back, reads no MANIFEST of the parent.
+func TestSplitKeepsRowsOfReplicaWithReplacedManifest(t *testing.T) {
 	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
 		s.replaceManifest(s.leader, s.listStores(s.leader, s.parentID)[0])
 		s.putRows(200)
 		command := s.NewSplitCommand(splitKey, cut)
 		command.GetSplit().Verify = false
-		s.leader.SendCommand(command, func(*peerpb.CommandResult) {})
-		s.waitForParentDeletion(s.Machines...)
+		result, err := s.leader.ExecuteCommand(command)
+		s.NoError(err)
+		s.requireChildrenFromOwnFiles(s.leader, result.Split.Split)
+	})
+}
+
+func TestSplitKeepsRowsOfReplicaWithDamagedManifest(t *testing.T) {
+	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
+		s.putRows(200)
+		s.NoError(s.follower.Disk.CorruptByte(findManifest(s.follower, s.listStores(s.follower, s.parentID)[0]), 20))
+		s.requireChildrenFromOwnFiles(s.follower, s.Split(splitKey, cut))
+	})
+}
+
+// repairDuringCopyCut keeps the cutover waiting until the checkpoint of a copy cut has led to the repair of m.
+func (s *scenario) repairDuringCopyCut(m *Machine) {
+	reports := s.Network.Hold(matchReport(pb.SplitPhase_SPLIT_PHASE_READY))
+	split := s.Split(splitKey, pb.Cut_CUT_COPY)
+	s.waitForRepair(m)
+	reports.Release()
+	s.waitForChildren(split)
+	s.waitForParentDeletion(s.Machines...)
+	s.waitUntilHealthy()
+}
+
+func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.replaceManifest(s.follower, s.listStores(s.follower, s.parentID)[0])
+		s.putRows(200)
+		s.repairDuringCopyCut(s.follower)
 		s.requireValue(leftKey, "0")
 		s.requireValue(rightKey, "0")
-		s.waitForRepair(s.leader)
 	})
 }
 
@@ -44,18 +83,16 @@ func TestReplicaWithReplacedManifestSendsEveryRow(t *testing.T) {
 		s.moveReplica(s.parentID, s.other, s.spare)
 		s.transferLeader(s.parentID, s.spare)
 		s.requireValue(leftKey, "1")
-		// A cut finds the replaced file, as a restart would not.
-		s.completeSplit()
-		s.waitForRepair(s.leader)
+		// A copy cut finds the replaced file, as a restart would not.
+		s.repairDuringCopyCut(s.leader)
 	}, withNodeCount(4))
 }
 
 func TestSplitRebuildsReplicaWithDamagedManifest(t *testing.T) {
-	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
+	runScenario(t, func(s *scenario) {
 		s.putRows(200)
 		s.NoError(s.follower.Disk.CorruptByte(findManifest(s.follower, s.listStores(s.follower, s.parentID)[0]), 20))
-		s.waitForChildren(s.Split(splitKey, cut))
-		s.waitForParentDeletion(s.Machines...)
+		s.repairDuringCopyCut(s.follower)
 		s.waitForFailpoint(s.follower, "snapshot.install.after")
 	})
 }

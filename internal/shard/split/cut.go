@@ -31,9 +31,11 @@ func (s *Staging) cut() (err error) {
 
 func (s *Staging) linkChildren() error {
 	s.children = make([]*storage.Store, len(s.options.Children))
-	return s.runForEachChild(func(index int, child Child) (err error) {
-		s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
-		return err
+	return s.options.Parent.RunLinkCuts(func(cut storage.LinkCut) error {
+		return s.runForEachChild(func(index int, child Child) (err error) {
+			s.children[index], err = cut(child.Directory, child.Range.Spans())
+			return err
+		})
 	})
 }
 

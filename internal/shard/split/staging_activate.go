@@ -114,10 +114,12 @@ func (s *Staging) relinkChildren(states []StateEncoder) error {
 		return err
 	}
 	scratchErr := s.removeDurably(s.options.Directory)
-	return cmp.Or(s.runForEachChild(func(index int, child Child) (err error) {
-		if err = s.removeChild(index, child); err == nil && states[index] != nil {
-			s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
-		}
-		return err
+	return cmp.Or(s.options.Parent.RunLinkCuts(func(cut storage.LinkCut) error {
+		return s.runForEachChild(func(index int, child Child) (err error) {
+			if err = s.removeChild(index, child); err == nil && states[index] != nil {
+				s.children[index], err = cut(child.Directory, child.Range.Spans())
+			}
+			return err
+		})
 	}), scratchErr)
 }

@@ -40,6 +40,11 @@ type Shared struct {
 	PebbleGetCount, CompactedBytes atomic.Uint64
 
 	largeStateMutex sync.Mutex
+
+	// emptyOnce sets the files that WriteEmpty copies.
+	emptyOnce  sync.Once
+	emptyFiles vfs.FS
+	emptyErr   error
 }
 
 // Mode says how to open a DB.

@@ -17,7 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
-func newShared(t *testing.T, fs vfs.FS) *Shared {
+func newShared(t testing.TB, fs vfs.FS) *Shared {
 	runtime := sim.NewScheduler(1).NewProcess("node")
 	return &Shared{
 		FS: health.NewHaltingFS(fs, func(err error) { t.Error(err) }), Runtime: runtime, Logger: slog.New(slog.DiscardHandler),
@@ -33,14 +33,15 @@ func openDB(t *testing.T) *DB {
 	return db
 }
 
-func ingestRows(t *testing.T, db *DB, value string, rowKeys ...string) {
-	writer, err := db.Tables.Create(db.FS, "/table")
+func ingestRows(t testing.TB, db *DB, value string, rowKeys ...string) {
+	path := db.directory + "-table"
+	writer, err := db.Tables.Create(db.FS, path)
 	require.NoError(t, err)
 	for _, key := range rowKeys {
 		require.NoError(t, writer.Add([]byte(key), []byte(value)))
 	}
 	require.NoError(t, writer.Close())
-	require.NoError(t, db.Ingest([]string{"/table"}))
+	require.NoError(t, db.Ingest([]string{path}))
 }
 
 func listRowsAndRelease(t *testing.T, view *View) (rows []string) {
@@ -87,10 +88,13 @@ func TestCutHoldsItsSpansIfItsStateIsAccepted(t *testing.T) {
 	db, spans := openDB(t), []keys.Span{{Start: []byte("b"), End: []byte("c")}}
 	ingestRows(t, db, "row", "a", "b", "c")
 	ingestRows(t, db, "state", string(keys.StateKey()))
-	_, err := db.Cut("/refused", spans, func(state []byte) error { return errors.New(string(state)) })
-	require.EqualError(t, err, "state")
-	child, err := db.Cut("/child", spans, func([]byte) error { return nil })
-	require.NoError(t, err)
+	var child *DB
+	require.NoError(t, db.RunCuts(func(cutter *Cutter) error {
+		_, err := cutter.Cut("/refused", spans, func(state []byte) error { return errors.New(string(state)) })
+		require.EqualError(t, err, "state")
+		child, err = cutter.Cut("/child", spans, func([]byte) error { return nil })
+		return err
+	}))
 	require.Equal(t, []string{"b=row"}, listRowsAndRelease(t, child.NewView()))
 	child.CloseUnused()
 	require.ErrorIs(t, child.Use(func() error { return nil }), health.ErrClosed)

@@ -37,19 +37,19 @@ type manifestEdit struct {
 
 // addTable takes the size of the copy of table, and returns the name that its file must have.
 func (e *manifestEdit) addTable(table leveledTable, fileBytes uint64) (name string) {
-	fileNumber := e.addFile(table.Virtual, fileBytes)
+	fileNumber := e.takeNumber()
+	e.addFile(table.Virtual, fileNumber, fileBytes)
 	e.addTableOfFile(table, fileNumber, fileBytes)
 	return formatTableName(fileNumber)
 }
 
 func formatTableName(fileNumber uint64) string { return fmt.Sprintf("%06d.sst", fileNumber) }
 
-// addFile returns the number of a file that holds one table, or with isBacking, any number of virtual ones.
-func (e *manifestEdit) addFile(isBacking bool, fileBytes uint64) (fileNumber uint64) {
-	if fileNumber = e.takeNumber(); isBacking {
+// addFile adds a file that holds one table, or with isBacking, any number of virtual ones.
+func (e *manifestEdit) addFile(isBacking bool, fileNumber, fileBytes uint64) {
+	if isBacking {
 		e.appendFields(tagCreatedBackingTable, fileNumber, fileBytes)
 	}
-	return fileNumber
 }
 
 func (e *manifestEdit) addTableOfFile(table leveledTable, fileNumber, fileBytes uint64) {

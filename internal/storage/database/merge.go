@@ -2,14 +2,11 @@ package database
 
 import (
 	"bytes"
-	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 // sentinelSequence, in the upper bound of a table, excludes the bound's key.
@@ -36,57 +33,24 @@ func (s *Shared) LinkMerged(directory string, sources []MergeSource) (tableNames
 		}
 		tableNames = append(tableNames, names...)
 	}
-	memory := vfs.NewMem()
-	if err := errors.Join(s.WriteEmpty(memory), edit.appendTo(memory)); err != nil {
-		return nil, err
-	}
-	names, err := memory.List("")
-	if slices.Sort(names); err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		data, err := diskio.ReadFile(memory, name)
-		if err == nil {
-			err = diskio.WriteFile(s.FS, s.FS.PathJoin(directory, name), data, vfs.WriteCategoryUnspecified)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return tableNames, nil
+	return tableNames, s.writeMetadataFiles(directory, &edit)
 }
 
 func (m MergeSource) linkTables(directory string, edit *manifestEdit) (names []string, err error) {
-	d := m.DB
-	copier, err := d.NewTableCopier(false)
+	copier, err := m.DB.NewTableCopier(false)
 	if err != nil {
 		return nil, err
 	}
 	defer copier.Close()
-	type linkedFile struct{ number, byteCount uint64 }
-	files := map[string]linkedFile{}
+	linker := tableLinker{source: m.DB, directory: directory, edit: edit, link: vfs.FS.Link}
 	for _, table := range copier.remaining {
-		path := copier.getPath(table)
 		for _, part := range clipTable(table, m.Spans) {
-			file, isLinked := files[path]
-			if !isLinked {
-				info, err := d.FS.Stat(path)
-				if err != nil {
-					return nil, err
-				}
-				if file.byteCount = table.Size; table.Virtual { // Otherwise Pebble checks the size that the source has recorded.
-					file.byteCount = uint64(info.Size())
-				}
-				file.number = edit.addFile(part.Virtual, file.byteCount)
-				files[path], names = file, append(names, formatTableName(file.number))
-				if err := d.FS.Link(path, d.FS.PathJoin(directory, formatTableName(file.number))); err != nil {
-					return nil, err
-				}
+			if err := linker.addTable(table, part); err != nil {
+				return nil, err
 			}
-			edit.addTableOfFile(part, file.number, file.byteCount)
 		}
 	}
-	return names, nil
+	return linker.names, nil
 }
 
 // clipTable returns the parts of table inside spans. A table that crosses the gap between

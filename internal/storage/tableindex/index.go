@@ -72,6 +72,14 @@ func (x *Index) acquireTables(infos []pebble.SSTableInfo, previous *Index) {
 	}
 }
 
+// GetLastFileNumber returns the highest number of a file, or zero. It accepts a nil index.
+func (x *Index) GetLastFileNumber() uint64 {
+	if x == nil || len(x.tables) == 0 {
+		return 0
+	}
+	return x.tables[len(x.tables)-1].number
+}
+
 func (x *Index) findTable(number uint64) *table {
 	if x == nil {
 		return nil
