@@ -28,6 +28,7 @@ type Cutter struct {
 	// tableSpans has the keys of each of tables.
 	tableSpans []keys.Span
 	// index may be nil. A child shares it, so it keeps the numbers of its files, and gives new files numbers above lastFileNumber.
+	// Those follow without a gap, because a split estimates by their names which files the source has deleted.
 	index          *tableindex.Index
 	lastFileNumber uint64
 }
@@ -88,7 +89,7 @@ func (c *Cutter) writeFiles(directory string, spans []keys.Span) error {
 	if err := diskio.CreateDirectory(d.FS, directory); err != nil {
 		return err
 	}
-	linker := tableLinker{source: d, directory: directory, edit: &manifestEdit{numberCount: c.lastFileNumber}, link: vfs.LinkOrCopy, keepsFileNumbers: true}
+	linker := tableLinker{source: d, directory: directory, edit: &manifestEdit{lastNumber: c.lastFileNumber}, link: vfs.LinkOrCopy, keepsFileNumbers: true}
 	for position, table := range c.tables {
 		if slices.ContainsFunc(spans, func(span keys.Span) bool { return !c.tableSpans[position].Intersect(span).IsEmpty() }) {
 			if err := linker.addTable(table, table); err != nil {

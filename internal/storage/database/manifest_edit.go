@@ -2,6 +2,7 @@ package database
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,8 +31,9 @@ const firstTableNumber = 100
 // manifestEdit is one MANIFEST record that adds tables at their source's levels and sequence numbers.
 // Pebble exports no encoder for it, and ingests no table that a compaction has written, nor a part of one.
 type manifestEdit struct {
-	encoded      []byte
-	numberCount  uint64
+	encoded []byte
+	// lastNumber is zero, or the number of a table in any database, after which takeNumber continues.
+	lastNumber   uint64
 	lastSequence uint64
 }
 
@@ -71,8 +73,8 @@ func (e *manifestEdit) addTableOfFile(table leveledTable, fileNumber, fileBytes 
 }
 
 func (e *manifestEdit) takeNumber() uint64 {
-	e.numberCount++
-	return firstTableNumber + e.numberCount - 1
+	e.lastNumber = cmp.Or(e.lastNumber, firstTableNumber-1) + 1
+	return e.lastNumber
 }
 
 func (e *manifestEdit) appendFields(fields ...uint64) {
