@@ -23,3 +23,12 @@ Before the fixes, 3 of 8 runs with the script's timing had a gap of over 1 s. Af
 - **The merge with a full disk** was not run again. Its harness [may have filled two disks](merge.md#full-disks-and-changes-of-the-replica-count), and `TestDisksFillDuringMerge` requires 2 s with one.
 - **A simulated write that stayed undecided for 17 to 82 s** is an artifact. It was sent once, and rejected as overloaded after 3 s. `MeasureWritePause` counts a rejected write until the present. In 12 such runs the longest gap between applied writes was 0.7 s.
 - **`TestBusyShardCutsOverDespiteSlowReplication`** still exceeds 2 s in 3 of 180 runs. In the one that was traced, which took 2.13 s with 300 ms between all nodes, a conflict reached the leader one round trip before the cutover's entry, and was answered by a child on another node after seven round trips. That network is within LIMIT-5's exception.
+
+## What remains
+
+A follower that the majority comes to need must first log all that it lacks. `TestKnownBugNeededFollowerWithOverloadedDiskPausesWrites` shows a slow log, and `TestKnownBugNeededFollowerWithoutSpaceForItsBacklogPausesWrites` a disk that must flush before it has space. A model considered two fixes, and built neither.
+
+| Option | Why not |
+|---|---|
+| The leader paces its writes to the slowest follower's log | One slow disk would then slow its shards at all times, to shorten a pause that needs a second fault |
+| A needed follower takes its backlog regardless of space | That is [HANG-82](bug-hang-82-backlog-fills-disk.md): the log fills the disk, no flush fits, and the pause has no end |

@@ -11,6 +11,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 var withBulkTables = withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 128<<10, 4<<20 })
@@ -171,4 +172,58 @@ func TestFollowerLogsNoBacklogThatItsDiskCouldNotFlush(t *testing.T) {
 		restoreDisk()
 	}, withNodeOptions(withSmallReserve), withNodeOptions(func(o *node.Options) { o.Storage.TableBytes = 128 << 10 }),
 		withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(poolBytes) }))
+}
+
+// The pool has room for all that Raft hands over. The backlog waits in the log, or in large memory tables.
+func TestFollowerWithAmpleMemoryLogsNoBacklogThatItsDiskCouldNotFlush(t *testing.T) {
+	for name, limits := range map[string]struct{ tableBytes, reserveBytes, freeBytes int64 }{
+		"unapplied": {128 << 10, 1 << 20, 22 << 20},
+		"unflushed": {64 << 20, 4 << 20, 10 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				release, restoreDisk := s.other.Stall("flush.write.before"), s.other.FillDisk(limits.freeBytes)
+				for range limits.freeBytes >> 19 {
+					s.executeThrough(s.leader, NewPut("large#", strings.Repeat("x", 512<<10)))
+					s.RunFor(50 * time.Millisecond)
+				}
+				usage, err := s.other.Disk.GetDiskUsage("")
+				s.NoError(err)
+				s.Greater(usage.AvailBytes, uint64(limits.reserveBytes))
+				release()
+				restoreDisk()
+			}, withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Config.DiskReserveBytes = limits.tableBytes, limits.reserveBytes }),
+				withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(1 << 30) }))
+		})
+	}
+}
+
+// measurePauseBesideLaggingFollower returns how long a write takes once the majority needs s.other, after 4 s of bulk writes.
+func (s *scenario) measurePauseBesideLaggingFollower() time.Duration {
+	stop := s.startBulkWrites(s.leader)
+	s.RunFor(4 * time.Second)
+	stop()
+	s.follower.Kill()
+	start := s.Elapsed()
+	s.executeThrough(s.leader, NewPut(rightKey, "1"))
+	return s.Elapsed() - start
+}
+
+// Each sync takes at most one segment, so the follower's log grows at about half of the load.
+func TestKnownBugNeededFollowerWithOverloadedDiskPausesWrites(t *testing.T) {
+	s := newScenario(t, 1, nil)
+	s.other.SlowDown(Slowdown{LogSyncDelay: 600 * time.Millisecond})
+	pause := s.measurePauseBesideLaggingFollower()
+	knownbugs.ExpectFailure(t, "LOAD-51", pause > promisedWritePause, fmt.Sprintf("a write took %v", pause))
+}
+
+func TestKnownBugNeededFollowerWithoutSpaceForItsBacklogPausesWrites(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{
+		withNodeOptions(withSmallReserve), withNodeOptions(func(o *node.Options) { o.Storage.TableBytes = 128 << 10 }),
+		withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(256 << 10) }),
+	})
+	s.delayFlushes(s.other, 300*time.Millisecond)
+	s.other.FillDisk(smallReserveBytes + 1<<20)
+	pause := s.measurePauseBesideLaggingFollower()
+	knownbugs.ExpectFailure(t, "LOAD-51", pause > promisedWritePause, fmt.Sprintf("a write took %v", pause))
 }

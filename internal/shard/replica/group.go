@@ -70,22 +70,41 @@ func (g *group) findNode(id ids.ReplicaID) ids.NodeID {
 	return g.nodes[id]
 }
 
+// unflushedReserveShare of Config.DiskReserveBytes is four times the log after which a low disk starts a flush.
+const unflushedReserveShare = 1.0 / 2
+
 // hasRoomFor reports whether the node can store the entries of message.
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
-		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.mayExtendBacklog() && g.hasDiskSpaceFor(message)
+		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.mayExtendBacklog(message) && g.hasDiskSpaceFor(message)
 }
 
-// mayExtendBacklog lets committed entries outgrow their pool only while the disk has space to flush the whole
-// log. Shards apply at different rates, and a segment is freed only once all of them have flushed its entries.
-func (g *group) mayExtendBacklog() bool {
+// mayExtendBacklog lets a backlog grow only while the disk has space to flush the whole log.
+// Shards apply at different rates, and a segment is freed only once all of them have flushed its entries.
+func (g *group) mayExtendBacklog(message *raftpb.Message) bool {
 	r, account := g.replica, g.replica.applier.pendingAccount
-	if account.HasRoom(raftgroup.MaxApplyingBytes) || r.shared.estimateFreeBytes()-r.shared.Config.DiskReserveBytes >= r.shared.Log.UsedBytes() {
+	spareBytes := r.shared.estimateFreeBytes() - r.shared.Config.DiskReserveBytes
+	if spareBytes >= r.shared.Log.UsedBytes() {
 		return true
 	}
-	backlogBytes := min(g.log.BytesAfter(r.applied.Entry.Index)-g.log.BytesAfter(g.commit), raftgroup.MaxApplyingBytes)
-	return account.HasRoom(max(int(backlogBytes)-account.GetUsedBytes(), 0))
+	// Raft hands over at most MaxApplyingBytes, so the pool does not show a larger backlog.
+	unappliedBytes := g.log.BytesAfter(r.applied.Entry.Index) - g.log.BytesAfter(g.commit)
+	if unappliedBytes > raftgroup.MaxApplyingBytes || !account.HasRoom(max(int(unappliedBytes)-account.GetUsedBytes(), 0)) {
+		return false
+	}
+	// On a node with much memory, the memory tables hold more of the log than a low disk can.
+	return spareBytes >= r.shared.Config.DiskReserveBytes || !g.requestOverdueFlush() || g.lacksQuorumWithoutFollower(message)
+}
+
+// requestOverdueFlush reports whether the store has unflushed entries before the newest unflushedReserveShare of the log, and flushes those.
+func (g *group) requestOverdueFlush() (isOverdue bool) {
+	r := g.replica
+	through := min(g.log.FindLastBlockingIndex(r.shared.GetReserveBytes(unflushedReserveShare)), r.applied.Entry.Index)
+	if isOverdue = through > r.getDurableIndex() && !r.applied.IsFrozen(); isOverdue {
+		r.FlushThrough(through)
+	}
+	return isOverdue
 }
 
 func (g *group) processReady() {

@@ -299,6 +299,17 @@ func (l *Log) ListBlockers(keepBytes int64) []Blocker {
 	return blockers
 }
 
+// FindLastBlockingIndex returns the Through of the group's element in ListBlockers, or zero.
+func (g *Group) FindLastBlockingIndex(keepBytes int64) ids.Index {
+	firstKept := g.log.segments.findFirstKept(keepBytes)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if index, ok := g.findLastIndexBefore(firstKept); ok {
+		return index
+	}
+	return 0
+}
+
 // ID returns the random number that the log and all its copies share.
 func (l *Log) ID() uint64 { return l.id }
 
