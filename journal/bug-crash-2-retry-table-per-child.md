@@ -58,11 +58,11 @@ On three real nodes with disks of 1,250 MiB, three concurrent splits into 64, wi
 
 **Cost.** More splits are refused on a short disk. Nodes may admit three or more concurrent splits in different orders, so that all abort.
 
-## What remains
+## What remained before cluster version 4
 
-The copies, which `TestKnownBugChildStoresItsSiblingsRetryResults` shows. Earlier releases do not check.
+The copies. Earlier releases do not check.
 
-A minority cuts over even without the space, which `TestKnownBugSplitTakesTheReserveOfAMinority` shows: one disk of 900 MiB beside two larger ones was full for about 45 s, while probing writes applied. A replica cannot decline a committed cutover, so short of removing the copies it would need a veto before the commit. That was not built: one short disk would then block the split of a saturated shard, for as long as no other node can take the replica.
+A minority cuts over even without the space: one disk of 900 MiB beside two larger ones was full for about 45 s, while probing writes applied. A replica cannot decline a committed cutover, so short of removing the copies it would need a veto before the commit. That was not built: one short disk would then block the split of a saturated shard, for as long as no other node can take the replica.
 
 **A regression of the reservations.** A model tester aborted a copy split, and later split that shard by link. The old reservation counted
 again until the next tick, which aborted another shard's copy in 4 of 4 runs. A reservation now names its split.
@@ -70,4 +70,31 @@ again until the next tick, which aborted another shard's copy in 4 of 4 runs. A 
 
 ## At cluster version 4
 
-A model looked again, without building anything. A child could keep only its own results if each named its keys, but that adds a key to every result in memory and in the log, on the path of every write. A shared file must also pass through snapshots, merges, reinstatement and the scrub. Both remain untried.
+A model looked again, without building anything. A child could keep only its own results if each named its keys, but that adds a key to every result in memory and in the log, on the path of every write. A shared file must also pass through snapshots, merges, reinstatement and the scrub.
+
+A later model built the shared file, as a table of the store, so that most of those paths needed no change.
+
+**Fix.** Each shared generation of 8 KiB or more is a row of its own, named by its SHA-256, after the state row and alone in its table. That table overlaps no other, so no compaction rewrites it, which is what defeated the merge operand above. The state row lists its parts, and one ingestion adds both. The database joins them when it reads the state, so no reader changes. The first child to flush writes a part, and leaves a link in the parent's directory, which its siblings link in turn. Later flushes keep the part, and the first that no longer refers to it excises its table.
+
+The replica only names byte strings that may occur in its state. The store finds them itself, so a wrong name costs space, but cannot change the state.
+
+| Option | Why not |
+|---|---|
+| A directory of parts for the whole node | Deleting a part would need the references of closed stores and captures, and it would need its own checksums and scrub |
+| Chunks chosen by content, with no help from the replica | Every large state would become many files at each flush, and each child would keep the chunks at its edges |
+| A tombstone instead of the excision | It would widen a compaction of level 0 over the other parts, which would copy them |
+
+With 64 children and 500,000 results, on three real nodes, in one run each:
+
+| Build | A follower's stores, at their peak | Peak resident size of the three nodes |
+|---|---|---|
+| Before | 940 MiB | 495, 415 and 397 MiB |
+| After | 18 MiB | 496, 418 and 438 MiB |
+
+A split now needs space for one copy, so a minority loses no more than at any flush.
+
+**Tests.** `TestSplitLeavesTheReserveOfAMinority` was an expected failure. `TestSplitNeedsSpaceForOneCopyOfItsRetryResults`, `TestChildReplaysSharedRetryResultAfterPowerLoss` and `TestSharedStateIsWrittenOnceAndReachesEveryCopyOfItsStore` are new. The four tests of the check for one copy for each child now run at cluster version 3, where that still holds.
+
+**Cost.** A flush hashes the shared results instead of writing them. Each part takes one file, and one more MANIFEST sync when it goes. An election or a restart also makes generations shared, so that applies then too.
+
+**Limits.** Children that arrive by snapshot each get a copy, within the snapshot's own check of space. A parent writes its state whole while it splits, because its staging passes that table on alone. A crash between a flush and its excision keeps a part until the next flush. The links of a part have different names in siblings, so the estimate of the space that a store's deletion frees counts it.

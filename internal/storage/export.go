@@ -85,7 +85,7 @@ func (e *Export) Seal(encodeState func() []byte) {
 	if s.buffer.IsFrozen() {
 		return
 	}
-	s.buffer.Seal(seal{mark: s.mark, encodeState: encodeState})
+	s.buffer.Seal(seal{mark: s.mark, encodeState: encodeState, listSharedState: s.takeSharedStateLocked()})
 	s.engine.options.Runtime.After(exportFlushDelay, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()

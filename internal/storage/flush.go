@@ -116,30 +116,25 @@ func (s *Store) restartFlush() {
 }
 
 func (s *Store) runFlush(attempt *flushAttempt) {
-	mark, stateBytes := attempt.tables.Attachment.mark, 0
-	encodeRecord := func() []byte {
-		encoded := stateRecord{mark, attempt.tables.Attachment.encodeState()}.encode()
-		stateBytes = len(encoded)
-		return encoded
-	}
+	mark, state := attempt.tables.Attachment.mark, stateFiles{}
 	flush := Flush{To: mark.Index, AppliedBytes: attempt.tables.ByteCount}
 	writeFiles := func() (err error) {
 		s.engine.options.Runtime.HitFailpoint("flush.write.before")
 		defer s.engine.options.Runtime.HitFailpoint("flush.write.after")
 		if flush.RowTables, err = s.writeRowTables(attempt); err == nil {
-			flush.StatePath, err = s.engine.writeStateTable(s.db, encodeRecord)
+			state, err = s.writeStateFiles(attempt)
 		}
 		return err
 	}
 	ingestFiles := func() error {
-		flush.From = s.DurableIndex()
-		if err := s.ingestTables(flush); err != nil {
+		flush.From, flush.StatePath = s.DurableIndex(), state.rowPath
+		if err := s.ingestTables(flush, state); err != nil {
 			return err
 		}
 		if attempt.tables.Attachment.isInherited {
 			s.engine.options.Runtime.HitFailpoint("child.first-flush.after")
 		}
-		s.db.SetStateBytes(stateBytes)
+		s.db.SetStateBytes(state.rowBytes)
 		s.completeFlush(mark, s.refreshCache(attempt.tables, attempt.spans))
 		s.renewIndex()
 		return nil
@@ -237,8 +232,8 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 	return err == nil
 }
 
-func (s *Store) ingestTables(flush Flush) error {
-	paths, byteCount := []string{flush.StatePath}, int64(0)
+func (s *Store) ingestTables(flush Flush, state stateFiles) error {
+	paths, byteCount := append([]string{flush.StatePath}, state.partPaths...), int64(0)
 	for _, table := range flush.RowTables {
 		paths = append(paths, table.Path)
 		byteCount += table.ByteCount
@@ -254,6 +249,9 @@ func (s *Store) ingestTables(flush Flush) error {
 		return err
 	}
 	s.engine.options.Runtime.HitFailpoint("flush.ingest.after")
+	if err := s.db.DropStateParts(state.unusedParts); err != nil { // The next flush drops them.
+		s.engine.options.Logger.Warn("cannot delete a part of an earlier state", "directory", s.Directory(), "error", err)
+	}
 	s.db.Compactions.CountFlush(byteCount)
 	s.db.UpdateStats()
 	if s.flusher.observer != nil {

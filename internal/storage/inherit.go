@@ -33,6 +33,8 @@ type Handover struct {
 	// childBytes is each child's equal share of the size of views.
 	childBytes int64
 	namespace  *rowcache.Namespace
+	// listSharedState may be nil.
+	listSharedState func() [][]byte
 }
 
 // Freeze ends the store's life as a writer, at the last applied mark. It cancels
@@ -50,6 +52,8 @@ func (s *Store) Freeze(childCount int) *Handover {
 		childCount:   childCount,
 		childBytes:   s.MemoryBytes() / int64(childCount),
 		namespace:    s.namespace,
+
+		listSharedState: s.takeSharedStateLocked(),
 	}
 	s.freezeLocked()
 	return handover
@@ -81,7 +85,10 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
 	s.buffer.Inherit(&sealedTables{
 		Views: handover.views, ByteCount: handover.childBytes,
-		Attachment: seal{mark: handover.mark, encodeState: encodeState, isInherited: true, siblingCount: handover.childCount - 1},
+		Attachment: seal{
+			mark: handover.mark, encodeState: encodeState, listSharedState: handover.listSharedState,
+			parent: handover.parent.db, isInherited: true, siblingCount: handover.childCount - 1,
+		},
 	})
 	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).Release()
 	s.mu.Unlock()

@@ -62,7 +62,6 @@ func visitStateRecord(db *database.DB, visit func(stateRecord) error) error {
 		if err != nil {
 			return err
 		}
-		db.SetStateBytes(len(encoded))
 		return visit(record)
 	})
 }
@@ -82,16 +81,22 @@ func (e *Engine) writeStateTable(db *database.DB, encodeRecord func() []byte) (p
 
 // writeStateFile calls encodeRecord only once no other task holds the copies of a large state.
 func (e *Engine) writeStateFile(fs vfs.FS, path string, encodeRecord func() []byte) error {
-	writer, err := e.shared.Tables.Create(fs, path)
-	if err != nil {
-		return err
-	}
 	unlock := e.shared.LockLargeState()
+	defer unlock()
 	encoded := encodeRecord()
 	if len(encoded) < database.LargeStateBytes {
 		unlock()
 	}
-	err = errors.Join(writer.Add(keys.StateKey(), encoded), writer.Finish())
-	unlock()
+	return e.writeRowFile(fs, path, keys.StateKey(), encoded, unlock)
+}
+
+// writeRowFile writes a table with one row. It calls beforeSync once it holds no copy of value.
+func (e *Engine) writeRowFile(fs vfs.FS, path string, key, value []byte, beforeSync func()) error {
+	writer, err := e.shared.Tables.Create(fs, path)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(writer.Add(key, value), writer.Finish())
+	beforeSync()
 	return errors.Join(err, writer.Close())
 }

@@ -58,6 +58,8 @@ type Store struct {
 	onDurable   func(Mark)
 	isClosed    bool
 	closeSignal chan struct{} // nil until GetCloseSignal
+	// listSharedState is nil, or the argument of SetSharedState until its use.
+	listSharedState func() [][]byte
 	// reservedExports have no checkpoint yet, and waitingExports are in AwaitFlush.
 	reservedExports, waitingExports []*Export
 }
@@ -66,7 +68,10 @@ type Store struct {
 type seal struct {
 	mark        Mark
 	encodeState func() []byte
-	isInherited bool
+	// listSharedState may be nil. parent is set if isInherited.
+	listSharedState func() [][]byte
+	parent          *database.DB
+	isInherited     bool
 	// siblingCount other stores flush as much of the same tables, at about the same time.
 	siblingCount int
 }
@@ -180,7 +185,7 @@ func (s *Store) SealWithEncoder(encodeState func() []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.buffer.IsFrozen() {
-		s.buffer.Seal(seal{mark: s.mark, encodeState: encodeState})
+		s.buffer.Seal(seal{mark: s.mark, encodeState: encodeState, listSharedState: s.takeSharedStateLocked()})
 		s.startFlushLocked()
 	}
 }

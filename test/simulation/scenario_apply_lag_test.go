@@ -192,7 +192,9 @@ func TestFollowerWithAmpleMemoryLogsNoBacklogThatItsDiskCouldNotFlush(t *testing
 				s.Greater(usage.AvailBytes, uint64(limits.reserveBytes))
 				release()
 				restoreDisk()
-			}, withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Config.DiskReserveBytes = limits.tableBytes, limits.reserveBytes }),
+			}, withNodeOptions(func(o *node.Options) {
+				o.Storage.TableBytes, o.Config.DiskReserveBytes = limits.tableBytes, limits.reserveBytes
+			}),
 				withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(1 << 30) }))
 		})
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // addRetryResults leaves the results of 1,000 clients in the parent.
@@ -53,6 +52,9 @@ func TestIdleChildDropsExpiredRetryResultsFromItsStore(t *testing.T) {
 	})
 }
 
+// withRetryCopies makes each child of a split store its own copy of the retry results.
+func withRetryCopies(o *Options) { o.InitialVersion = ids.ClusterVersion(ids.FeatureStateParts) - 1 }
+
 // freeBytesBelowCopies covers the estimated copies of addRetryResults for 2 children, but not for 16.
 const freeBytesBelowCopies = smallReserveBytes + 2<<20
 
@@ -64,7 +66,7 @@ func TestLeaderRefusesSplitWhoseRetryResultsDoNotFit(t *testing.T) {
 		_, err := s.ExecuteCommand(s.newPartsCommand(16, pb.Cut_CUT_LINK))
 		s.ErrorContains(err, "retry results")
 		s.completeSplit()
-	}, withNodeOptions(withSmallReserve))
+	}, withRetryCopies, withNodeOptions(withSmallReserve))
 }
 
 func TestSplitAbortsIfRetryResultsDoNotFitOnAMajority(t *testing.T) {
@@ -77,7 +79,7 @@ func TestSplitAbortsIfRetryResultsDoNotFitOnAMajority(t *testing.T) {
 		s.RunFor(2 * time.Second)
 		s.Zero(s.failpointCounts[s.leader]["cutover.record.before"])
 		s.Contains(s.getLeaderStatus(s.leader, s.parentID).Split.AbortReason, "retry results")
-	}, withNodeOptions(withSmallReserve))
+	}, withRetryCopies, withNodeOptions(withSmallReserve))
 }
 
 func TestFullFollowerDoesNotReportItsDroppedStagingAsReady(t *testing.T) {
@@ -111,7 +113,7 @@ func TestSplitCountsRetryResultsOfUnflushedChildren(t *testing.T) {
 		s.leader.FillDisk(freeBytesBelowCopies)
 		s.RunFor(500 * time.Millisecond)
 		s.waitForChildren(s.Split("z", pb.Cut_CUT_LINK))
-	}, withNodeOptions(withSmallReserve))
+	}, withRetryCopies, withNodeOptions(withSmallReserve))
 }
 
 func TestSplitCountsUnwrittenCopyOfAnotherSplit(t *testing.T) {
@@ -176,27 +178,45 @@ func TestAutomaticSplitAddsChildrenOnlyIfTheyFit(t *testing.T) {
 		childCount := s.failpointCounts[s.other]["child.first-flush.after"]
 		s.GreaterOrEqual(childCount, 2)
 		s.Equal(isShort, childCount == 2, "%d children", childCount)
-	}, withNodeOptions(withSmallReserve), func(o *Options) { o.Automation = true })
+	}, withRetryCopies, withNodeOptions(withSmallReserve), func(o *Options) { o.Automation = true })
 }
 
-func TestKnownBugSplitTakesTheReserveOfAMinority(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withNodeOptions(withSmallReserve)})
-	s.addRetryResults()
-	defer s.follower.FillDisk(smallReserveBytes + 512<<10)()
-	s.RunFor(500 * time.Millisecond)
-	s.beginSplitInto(16, pb.Cut_CUT_LINK)
-	s.RunFor(3 * time.Second)
-	usage, err := s.follower.Disk.GetDiskUsage("")
-	s.NoError(err)
-	knownbugs.ExpectFailure(t, "CRASH-2", usage.AvailBytes < smallReserveBytes,
-		fmt.Sprintf("the follower has %d bytes free, with a reserve of %d", usage.AvailBytes, smallReserveBytes))
+func TestSplitLeavesTheReserveOfAMinority(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addRetryResults()
+		defer s.follower.FillDisk(smallReserveBytes + 512<<10)()
+		s.RunFor(500 * time.Millisecond)
+		s.beginSplitInto(16, pb.Cut_CUT_LINK)
+		s.RunFor(3 * time.Second)
+		s.Equal(16, s.failpointCounts[s.follower]["child.first-flush.after"])
+		usage, err := s.follower.Disk.GetDiskUsage("")
+		s.NoError(err)
+		s.GreaterOrEqual(usage.AvailBytes, uint64(smallReserveBytes))
+	}, withNodeOptions(withSmallReserve))
 }
 
-func TestKnownBugChildStoresItsSiblingsRetryResults(t *testing.T) {
-	s := newScenario(t, 1, nil)
-	split := s.splitWithRetryResults()
-	storedBytes := s.measureStoredRetryResults(split.LeftId) + s.measureStoredRetryResults(split.RightId)
-	const maxResultBytes = 60
-	knownbugs.ExpectFailure(t, "CRASH-2", storedBytes > 1000*maxResultBytes,
-		fmt.Sprintf("two children store %d bytes for 1,000 results", storedBytes))
+func TestSplitNeedsSpaceForOneCopyOfItsRetryResults(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addRetryResults()
+		defer s.leader.FillDisk(smallReserveBytes + 64<<10)()
+		s.RunFor(500 * time.Millisecond)
+		_, err := s.ExecuteCommand(s.newPartsCommand(16, pb.Cut_CUT_LINK))
+		s.ErrorContains(err, "retry results")
+		s.leader.FillDisk(freeBytesBelowCopies)
+		s.RunFor(500 * time.Millisecond)
+		s.waitForChildren(s.beginSplitInto(16, pb.Cut_CUT_LINK))
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestChildReplaysSharedRetryResultAfterPowerLoss(t *testing.T) {
+	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
+		write := s.sendOnce(s.leader, NewIncrement(rightKey+"count"))
+		first := s.waitForResponse(write)
+		s.addRetryResults()
+		s.waitForChildren(s.Split(splitKey, cut))
+		s.waitForParentDeletion(s.Machines...)
+		s.rebootAll()
+		s.startAll()
+		s.Equal(first.Version, s.retryInDoubt(write).Version)
+	})
 }

@@ -103,5 +103,8 @@ const FeatureArchiveGaps = Feature(ClusterVersion4)
 // FeatureSourceRaces allows a leader to ask a second voter for a learner's snapshot. An older leader keeps the log for only one source.
 const FeatureSourceRaces = Feature(ClusterVersion4)
 
+// FeatureStateParts allows a store to keep parts of its state in rows of their own, which the children of a split share.
+const FeatureStateParts = Feature(ClusterVersion4)
+
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }

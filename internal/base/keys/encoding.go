@@ -8,11 +8,15 @@ const (
 	recordPrefix      = 'd'
 	idempotencyPrefix = 'i'
 	statePrefix       = 's'
+	statePartPrefix   = 't'
 )
 
 // StateKey returns the store key of the replica's applied state. It sorts
 // after every span of every Range.
 func StateKey() []byte { return []byte{statePrefix} }
+
+// StatePartKey returns the store key of the part of an applied state that has digest. It sorts after StateKey.
+func StatePartKey(digest []byte) []byte { return append([]byte{statePartPrefix}, digest...) }
 
 // Span is the half-open interval [Start, End) of store keys. Both bounds are set.
 type Span struct {

@@ -128,18 +128,26 @@ func (t *RetryTable) Encode() []byte { return t.NewEncoder()() }
 // NewEncoder returns a function that encodes the table as it is now, from any task.
 // The function holds no copy of a shared generation.
 func (t *RetryTable) NewEncoder() func() []byte {
-	shared := slices.Clone(t.listSharedGenerations())
+	listSharedParts := t.NewSharedPartLister()
 	var ownParts [][]byte
-	for _, g := range t.generations[len(shared):] {
+	for _, g := range t.generations[len(t.listSharedGenerations()):] {
 		ownParts = append(ownParts, g.encode())
 	}
 	return func() []byte {
-		var parts [][]byte
+		parts := slices.DeleteFunc(append(listSharedParts(), ownParts...), func(part []byte) bool { return len(part) == 0 })
+		return bytes.Join(parts, generationSeparator)
+	}
+}
+
+// NewSharedPartLister returns a function, for any task, that lists the parts of the table's present encoding which never
+// change. The encoding of a clone has them too.
+func (t *RetryTable) NewSharedPartLister() func() [][]byte {
+	shared := slices.Clone(t.listSharedGenerations())
+	return func() (parts [][]byte) {
 		for _, g := range shared {
 			parts = append(parts, g.getSharedEncoding())
 		}
-		parts = slices.DeleteFunc(append(parts, ownParts...), func(part []byte) bool { return len(part) == 0 })
-		return bytes.Join(parts, generationSeparator)
+		return parts
 	}
 }
 

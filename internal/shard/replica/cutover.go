@@ -153,6 +153,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 
 	parent, record := a.store, a.Split
 	verification := &splitVerification{host: a.shared.Host, childCount: len(deferred), skippedCount: len(children) - len(deferred)}
+	a.shareRetryResults()
 	a.staging.Activate(encoders, func(stores []*storage.Store, isLast bool, err error) {
 		if err != nil {
 			r.handleStoreError(err)

@@ -147,13 +147,16 @@ func (r *Replica) GetReservedDiskBytes() int64 {
 	return r.reporter.reservedBytes.Load()
 }
 
-// estimateRetryCopyBytes takes the retry table's size in memory for each child's copy, which is usually half as large or less.
+// estimateRetryCopyBytes takes the retry table's size in memory for each copy, which is usually half as large or less.
 func (r *Replica) estimateRetryCopyBytes(childCount int) int64 {
+	if r.shared.Host.GetClusterVersion().Allows(ids.FeatureStateParts) {
+		childCount = min(childCount, 1)
+	}
 	return int64(childCount) * int64(r.applied.retryBytes)
 }
 
 // checkSplitSpace returns an error unless the disk keeps its reserve beside copyBytes,
-// childCount copies of the retry table, and what the node's other splits have reserved.
+// the retry results of childCount children, and what the node's other splits have reserved.
 func (r *Replica) checkSplitSpace(childCount int, copyBytes int64) error {
 	retryBytes, otherBytes := r.estimateRetryCopyBytes(childCount), r.shared.Host.SumReservedDiskBytes(r.shardID)
 	neededBytes := r.shared.Config.DiskReserveBytes + copyBytes + retryBytes + otherBytes

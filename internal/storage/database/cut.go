@@ -59,7 +59,7 @@ func (c *Cutter) Cut(directory string, spans []keys.Span, checkState func([]byte
 	if _, err := d.FS.Stat(directory); err == nil {
 		return nil, &os.PathError{Op: "cut", Path: directory, Err: os.ErrExist}
 	}
-	if err := c.writeFiles(directory, append(slices.Clip(spans), tablefile.StateSpan)); err != nil {
+	if err := c.writeFiles(directory, append(slices.Clip(spans), tablefile.WholeStateSpan)); err != nil {
 		_ = d.FS.RemoveAll(directory) // Its links would keep the space of the source's tables.
 		return nil, fmt.Errorf("link store %s into %s: %w", d.directory, directory, err)
 	}

@@ -42,6 +42,7 @@ func (r *TableRun) isSmall() bool {
 // The caller must keep d open.
 func (d *DB) ListSmallTableRuns() (runs []TableRun, err error) {
 	tables, err := d.listTables()
+	tables = slices.DeleteFunc(tables, leveledTable.isStatePart)
 	slices.SortFunc(tables, func(a, b leveledTable) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	// A compaction takes all the tables that overlap, or none.
 	var overlapping []TableRun

@@ -2,6 +2,7 @@ package database
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -16,6 +17,11 @@ import (
 // LargeStateBytes is the size from which a state row is read and written under LockLargeState.
 const LargeStateBytes = 1 << 20
 
+var (
+	errStateMissing     = fmt.Errorf("%w: no state record", health.ErrCorruption)
+	errStatePartMissing = fmt.Errorf("%w: a part of the state record is missing", health.ErrCorruption)
+)
+
 // LockLargeState admits one task of the node at a time. All children of a split have the
 // same large state row, and open and flush together. unlock may be called more than once.
 func (s *Shared) LockLargeState() (unlock func()) {
@@ -26,34 +32,56 @@ func (s *Shared) LockLargeState() (unlock func()) {
 	return sync.OnceFunc(s.largeStateMutex.Unlock)
 }
 
-// VisitState passes visit the value of the state row, which is valid only during
+// VisitState passes visit the state record, with its parts in place, which is valid only during
 // the call. visit must not read or write a state row. The caller must keep d open.
-func (d *DB) VisitState(visit func(value []byte) error) error { return d.visitState(d.pebble, visit) }
-
-// VisitState is DB.VisitState for the view's content.
-func (v *View) VisitState(visit func(value []byte) error) error {
-	return v.db.visitState(v.reader, visit)
+func (d *DB) VisitState(visit func(value []byte) error) error {
+	return d.visitState(d.pebble, func(record []byte, rowBytes int) error {
+		d.SetStateBytes(rowBytes)
+		return visit(record)
+	})
 }
 
-func (d *DB) visitState(reader pebble.Reader, visit func(value []byte) error) error {
-	storedBytes, err := d.EstimateBytes(tablefile.StateSpan)
+// VisitState is DB.VisitState for the view's content. It can fail unless IsCurrent, because DropStateParts spares no view.
+func (v *View) VisitState(visit func(value []byte) error) error {
+	err := v.db.visitState(v.reader, func(record []byte, _ int) error { return visit(record) })
+	if errors.Is(err, errStatePartMissing) && !v.IsCurrent() {
+		return errors.New("a flush has dropped a part of the view's state")
+	}
+	return err
+}
+
+func (d *DB) visitState(reader pebble.Reader, visit func(record []byte, rowBytes int) error) (err error) {
+	storedBytes, err := d.EstimateBytes(tablefile.WholeStateSpan)
 	if err != nil {
 		return err
 	}
 	if storedBytes >= LargeStateBytes {
 		defer d.LockLargeState()()
 	}
-	value, closer, err := reader.Get(keys.StateKey())
-	if errors.Is(err, pebble.ErrNotFound) {
-		return fmt.Errorf("%w: no state record", health.ErrCorruption)
-	}
+	// One iterator reads the row and its parts from the same tables, even during a flush.
+	rows, err := reader.NewIter(&pebble.IterOptions{LowerBound: tablefile.WholeStateSpan.Start, UpperBound: tablefile.WholeStateSpan.End})
 	if err != nil {
 		return err
 	}
-	return errors.Join(visit(value), closer.Close())
+	defer func() { err = cmp.Or(err, rows.Close()) }()
+	readRow := func(key []byte, missingErr error) ([]byte, error) {
+		if !rows.SeekGE(key) || !bytes.Equal(rows.Key(), key) {
+			return nil, cmp.Or(rows.Error(), missingErr)
+		}
+		return rows.ValueAndErr()
+	}
+	row, err := readRow(keys.StateKey(), errStateMissing)
+	if err != nil {
+		return err
+	}
+	record, err := joinStateParts(row, func(key []byte) ([]byte, error) { return readRow(key, errStatePartMissing) })
+	if err != nil {
+		return err
+	}
+	return visit(record, len(row))
 }
 
-// ReadState returns a copy of the state row. The caller must keep d open.
+// ReadState returns a copy of the state record. The caller must keep d open.
 func (d *DB) ReadState() (state []byte, err error) {
 	err = d.VisitState(func(value []byte) error {
 		state = bytes.Clone(value)

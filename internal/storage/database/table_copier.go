@@ -74,7 +74,7 @@ func (d *DB) listTables() (tables []leveledTable, err error) {
 	return tables, err
 }
 
-// dropStateTables removes the tables that hold only a state row, which each flush adds.
+// dropStateTables removes the tables that hold only a state row, which each flush adds, and unless keepsNewest, those of the state's parts.
 func dropStateTables(tables []leveledTable, keepsNewest bool) []leveledTable {
 	var newest []leveledTable
 	tables = slices.DeleteFunc(tables, func(table leveledTable) bool {
@@ -82,7 +82,7 @@ func dropStateTables(tables []leveledTable, keepsNewest bool) []leveledTable {
 		if isStateTable && keepsNewest {
 			newest = []leveledTable{table}
 		}
-		return isStateTable
+		return isStateTable || !keepsNewest && table.isStatePart()
 	})
 	return append(tables, newest...)
 }

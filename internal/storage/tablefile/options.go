@@ -46,8 +46,12 @@ func NewPebbleOptions() *pebble.Options {
 }
 
 var (
-	// RowSpan holds every key of a store but that of its state row.
+	// RowSpan holds every key of a store but those of its state.
 	RowSpan = keys.Span{Start: []byte{0}, End: keys.StateKey()}
 	// StateSpan holds only the state row.
 	StateSpan = keys.Span{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())}
+	// StatePartSpan holds the parts of the state that have rows of their own.
+	StatePartSpan = keys.Span{Start: keys.StatePartKey(nil), End: keys.PrefixEnd(keys.StatePartKey(nil))}
+	// WholeStateSpan holds the state row and those parts.
+	WholeStateSpan = keys.Span{Start: StateSpan.Start, End: StatePartSpan.End}
 )

@@ -145,9 +145,9 @@ func readExactly(file vfs.File, buffer []byte, offset int64) error {
 	return nil
 }
 
-// readRows reads the rows in spans and the state row.
+// readRows reads the rows in spans and those of the state.
 func readRows(reader *sstable.Reader, spans []keys.Span) error {
-	for _, span := range append(slices.Clip(spans), StateSpan) {
+	for _, span := range append(slices.Clip(spans), WholeStateSpan) {
 		iterator, err := reader.NewIter(sstable.NoTransforms, span.Start, span.End, sstable.AssertNoBlobHandles)
 		if err != nil {
 			return err
