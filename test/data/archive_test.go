@@ -1,6 +1,7 @@
 package data_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -209,4 +210,21 @@ func TestRetentionChangesWithoutWriteToArchive(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, pb.BackupTokenFile, "obstacle"), 0o700))
 	harness.RunOn(t, cluster, "archive", "start", directory, "--retention", "1h", "--detach").RequireSuccess(t)
 	require.EqualValues(t, 3600, getArchiveStatus(t, cluster).RetentionSeconds)
+}
+
+func TestStateOfArchiveLacksResultsThatWereMarkedMissingAfterItsBase(t *testing.T) {
+	t.Parallel()
+	cluster, location := startCluster(t, 1), t.TempDir()
+	harness.RunOn(t, cluster, "archive", "start", location).RequireSuccess(t)
+	beforeMark := *getArchiveStatus(t, cluster).RestorableThrough
+	require.NoError(t, connect(t, cluster.Endpoints()...).MarkResultsMissing(t.Context(), time.Minute))
+	afterMark := time.Now().Add(maxRestoreError)
+	waitUntilArchived(t, cluster, afterMark)
+	for at, expected := range map[time.Time]bool{beforeMark: false, afterMark: true} {
+		target := startCluster(t, 1)
+		harness.RunOn(t, target, "restore", location, "--as-of", formatTime(at)).RequireSuccess(t)
+		_, err := connect(t, target.Endpoints()...).Put(t.Context(), "seat", nil, client.WithIdempotencyKey("checkout"))
+		rejected, isRejected := errors.AsType[*client.RejectedError](err)
+		require.Equal(t, expected, isRejected && rejected.Reason == client.ReasonResultsMissing, "%v", err)
+	}
 }

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -19,6 +21,19 @@ func (t *RetryTable) GetMissingResultsExpiry() ids.Timestamp {
 		return s.deadline
 	}
 	return 0
+}
+
+// encodedMissingResultsClient is in the results of each entry that names missingResultsClient, in every format.
+var encodedMissingResultsClient = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, missingResultsClient.high), missingResultsClient.low)
+
+// ReadMissingResultsExpiry returns the RetryTable.GetMissingResultsExpiry that the entry sets, or zero.
+func (e *Entry) ReadMissingResultsExpiry() (ids.Timestamp, error) {
+	if !bytes.Contains(e.results, encodedMissingResultsClient) {
+		return 0, nil
+	}
+	var table RetryTable
+	err := e.ApplyResults(&table, e.LogTime)
+	return table.GetMissingResultsExpiry(), err
 }
 
 // EncodeMissingResults encodes a table that holds only GetMissingResultsExpiry, which is all that a backup needs.

@@ -109,6 +109,13 @@ func (r *logReplay) applyCommand(at position, command *statemachine.Command) err
 	} else if len(command.Entry.TxnChanges) > 0 {
 		shard.updateClearTime(at.ranges, at.time)
 	}
+	if expiry, err := command.Entry.ReadMissingResultsExpiry(); err != nil {
+		return err
+	} else if expiry > r.Time {
+		r.mutex.Lock()
+		r.LacksIdempotencyResults = true
+		r.mutex.Unlock()
+	}
 	return command.Entry.ApplyEffects(func(effects []byte) error {
 		rowCount, err := shard.writer.applyEffects(effects, at.ranges)
 		if r.reportProgress != nil {
