@@ -127,6 +127,9 @@ func (r *importRun) finishImport(ctx context.Context, checkpoint *checkpointFile
 		if err := r.recovery.checkRoutes(ctx); err != nil {
 			return err
 		}
+		if err := r.adoptEpochMarks(ctx); err != nil {
+			return err
+		}
 		r.options.Notify("another run has finished this import; comparing the input with the cluster")
 		r.omissions = Omissions{}
 		r.progress.startPhase("compared", r.input.ByteCount)

@@ -42,8 +42,22 @@ func (r *importRun) findEpochMark(ctx context.Context, key []byte, epoch uint64)
 
 // findStartEpoch lowers recovery.startEpoch from the current epoch to that of an unfinished import, if one has begun earlier.
 func (r *importRun) findStartEpoch(ctx context.Context) error {
-	currentEpoch := r.recovery.startEpoch
-	if currentEpoch == 0 {
+	return r.findEpochMarks(ctx, 0, r.recovery.startEpoch, func(epoch uint64) { r.recovery.startEpoch = min(r.recovery.startEpoch, epoch) })
+}
+
+// adoptEpochMarks finds those of a run that was killed in its cleanup. After a later recovery, they would refuse a new import.
+func (r *importRun) adoptEpochMarks(ctx context.Context) error {
+	if _, err := readMark(ctx, r.store, r.getCleanupMarkName()); errors.Is(err, errImportFinished) {
+		return nil // A new import may have begun, which needs its own.
+	} else if err != nil {
+		return err
+	}
+	return r.findEpochMarks(ctx, r.recovery.startEpoch, r.recovery.startEpoch+1, func(uint64) {})
+}
+
+// findEpochMarks calls findEpochMark for the epochs in [firstEpoch, endEpoch). visit runs under mutex for each mark that exists.
+func (r *importRun) findEpochMarks(ctx context.Context, firstEpoch, endEpoch uint64, visit func(epoch uint64)) error {
+	if firstEpoch == endEpoch {
 		return nil
 	}
 	routes, err := listAllRoutes(ctx, r.store)
@@ -57,13 +71,13 @@ func (r *importRun) findStartEpoch(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelMarkCount)
 	for _, key := range slices.Concat(markKeys, r.input.ListSampleKeys(), [][]byte{r.input.GetLastKey()}) {
-		for epoch := range currentEpoch {
+		for epoch := firstEpoch; epoch < endEpoch; epoch++ {
 			group.Go(func() error {
 				isFound, err := r.findEpochMark(ctx, key, epoch)
 				if isFound {
 					r.mutex.Lock()
 					defer r.mutex.Unlock()
-					r.recovery.startEpoch = min(r.recovery.startEpoch, epoch)
+					visit(epoch)
 				}
 				return err
 			})

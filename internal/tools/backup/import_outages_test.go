@@ -235,3 +235,18 @@ func TestRepeatedImportUndoesNoWriteAfterSplitsAndRecoveryOfBothEnds(t *testing.
 	require.ErrorIs(t, err, ErrShardRecovered)
 	require.NotContains(t, store.records, "450")
 }
+
+func TestRepeatOfImportKilledInItsCleanupLeavesNoEpochMark(t *testing.T) {
+	store, input := newRecoverableStore("m"), formatLine("hold", "cart")+formatLine("seat", "free")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := importText(ctx, &killedStore{fakeCluster: store.fakeCluster, cancel: cancel, maxMarkCount: math.MaxInt}, input, ImportOptions{})
+	require.Error(t, err)
+	_, err = importText(t.Context(), store, input, ImportOptions{})
+	require.NoError(t, err)
+
+	store.recoverEmpty("seat")
+	_, err = importText(t.Context(), store, input, ImportOptions{})
+	require.NoError(t, err)
+	require.Len(t, store.records, 2)
+}
