@@ -102,6 +102,7 @@ func (d *dispatcher) startCall(request *pb.Request, timeout time.Duration, done 
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
 	call.RequestBytes, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
 	call.retry.IsLargeWrite = request.IsWrite() && call.RequestBytes >= retry.MinLargeAttemptBytes
+	call.retry.FailsAtStuckLock = request.Scan.GetFailAtStuckLock()
 	d.selector.PrepareCall(&call.Call)
 	call.otherShards = computeOtherShards(request.Txn, d.selector.Routes)
 

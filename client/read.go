@@ -111,7 +111,7 @@ func (c *Client) readPage(ctx context.Context, request *pb.ScanRequest, limit in
 	if limit < 0 || limit > pb.MaxScanLimit {
 		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
 	}
-	request.Limit = uint32(limit)
+	request.Limit, request.FailAtStuckLock = uint32(limit), partitionread.FailsAtStuckLock(ctx)
 	scan := &pb.Request{Scan: request}
 	if err := scan.Validate(); err != nil {
 		return Page{}, newInvalidError(err)

@@ -926,9 +926,12 @@ type ScanRequest struct {
 	// from the same snapshot, so it is not current. It implies pin_snapshot.
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Return the records without their values.
-	KeysOnly      bool `protobuf:"varint,70,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeysOnly bool `protobuf:"varint,70,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Only on a stream, for a partial export: once such a scan has timed out behind a home that does not answer,
+	// the next ones are rejected at once at its old locks, with locked_partition. A node of v0.5.0 rejects the field.
+	FailAtStuckLock bool `protobuf:"varint,80,opt,name=fail_at_stuck_lock,json=failAtStuckLock,proto3" json:"fail_at_stuck_lock,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -999,6 +1002,13 @@ func (x *ScanRequest) GetCursor() []byte {
 func (x *ScanRequest) GetKeysOnly() bool {
 	if x != nil {
 		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetFailAtStuckLock() bool {
+	if x != nil {
+		return x.FailAtStuckLock
 	}
 	return false
 }
@@ -4916,14 +4926,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
 	"snapshotId\"@\n" +
 	"\x10BatchGetResponse\x12,\n" +
-	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xa3\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xd0\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
 	"\fpin_snapshot\x18\x04 \x01(\bR\vpinSnapshot\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x1b\n" +
-	"\tkeys_only\x18F \x01(\bR\bkeysOnly\"\xa0\x01\n" +
+	"\tkeys_only\x18F \x01(\bR\bkeysOnly\x12+\n" +
+	"\x12fail_at_stuck_lock\x18P \x01(\bR\x0ffailAtStuckLock\"\xa0\x01\n" +
 	"\fScanResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +

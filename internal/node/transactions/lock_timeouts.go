@@ -3,9 +3,11 @@ package transactions
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/flow/admission"
 )
@@ -18,6 +20,8 @@ const (
 	refusalDelay = admission.MaxWait
 	// unresolvedRetryDelayMs paces their retries.
 	unresolvedRetryDelayMs = 500
+	// A partial export waits for a home that does not answer once in each stuckHomeLifetime, not for each of its locks.
+	stuckHomeLifetime = 30 * time.Second
 )
 
 const silentHomeSuffix = ", which does not answer and may have lost its majority"
@@ -49,6 +53,27 @@ func (w *LockWaiter) describeTimeout(c *waitingCall) *pb.Failure {
 		return newUnresolvedFailure(c.orderKey, "is watched, and waits for the home of an earlier one"+silentHomeSuffix)
 	}
 	return lockTimeout
+}
+
+// recordStuckHome takes a call that has timed out.
+func (w *LockWaiter) recordStuckHome(c *waitingCall) {
+	if b := w.findUnresolved(c, maxResolutionTime); b != nil && !b.isDiskFull && c.Request.Scan.GetFailAtStuckLock() {
+		now := w.sender.Runtime.Elapsed()
+		maps.DeleteFunc(w.stuckHomes, func(_ ids.ShardID, endTime time.Duration) bool { return endTime <= now })
+		w.stuckHomes[w.sender.FindShard(b.holder.Attempt.Home)] = now + stuckHomeLifetime
+	}
+}
+
+// checkStuckHomes returns nil if c should wait for holders. Only the first is certain to lock the partition at which a scan begins.
+func (w *LockWaiter) checkStuckHomes(c *waitingCall, holders []*pb.LockHolder) *pb.Failure {
+	if !c.Request.Scan.GetFailAtStuckLock() {
+		return nil
+	}
+	home := w.sender.FindShard(holders[0].Attempt.Home)
+	if w.sender.Runtime.Elapsed() >= w.stuckHomes[home] || w.measureLockAge(holders[0]) < maxClaimedLockAge {
+		return nil
+	}
+	return newUnresolvedFailure(holders[0].Participant.Key, fmt.Sprintf("waits for shard %d"+silentHomeSuffix, home))
 }
 
 func newUnresolvedFailure(key []byte, cause string) *pb.Failure {

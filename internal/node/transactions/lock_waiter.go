@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
@@ -38,6 +39,8 @@ type LockWaiter struct {
 	account  *budget.Account
 	blockers map[holderKey]*blocker
 	claims   claimTable
+	// stuckHomes has, for each home at which a scan with fail_at_stuck_lock has timed out, the time until which such scans do not wait for it.
+	stuckHomes map[ids.ShardID]time.Duration
 	// orderQueues is keyed by partition.
 	orderQueues map[string]*orderQueue
 	// prepares has the waiting prepares, so that an abort can end them. prepareCount is its length.
@@ -73,7 +76,7 @@ type suspension struct {
 
 func newLockWaiter(s *sender) *LockWaiter {
 	return &LockWaiter{
-		sender: s, account: s.Queues.NewAccount(),
+		sender: s, account: s.Queues.NewAccount(), stuckHomes: map[ids.ShardID]time.Duration{},
 		blockers: map[holderKey]*blocker{}, orderQueues: map[string]*orderQueue{}, prepares: map[holderKey]*waitingCall{},
 	}
 }
@@ -170,6 +173,7 @@ func (w *LockWaiter) cancelCall(c *waitingCall) {
 	}
 	if c.isCanceled = true; c.suspension != nil {
 		c.endSuspension()
+		w.recordStuckHome(c)
 		w.finishCall(c, &pb.Response{Outcome: c.timeoutOutcome, Failure: w.describeTimeout(c)})
 	}
 }
@@ -224,6 +228,10 @@ func (w *LockWaiter) copyRequest(c *waitingCall) *pb.Request {
 func (w *LockWaiter) receiveResponse(c *waitingCall, response *pb.Response) {
 	if !isLocked(response) || c.Request.Txn.GetPhase().GetNoWait() {
 		w.finishCall(c, response)
+		return
+	}
+	if failure := w.checkStuckHomes(c, response.Failure.LockHolders); failure != nil {
+		w.finishCall(c, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
 		return
 	}
 	if c.timeoutOutcome = max(c.timeoutOutcome, response.Outcome); response.Failure.Order != nil {

@@ -1,6 +1,7 @@
 package partitionread
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -49,3 +50,13 @@ func JoinPages[Record any](
 		}
 	}
 }
+
+type failAtStuckLockKey struct{}
+
+// WithFailAtStuckLock makes the Go client set ScanRequest.fail_at_stuck_lock, and retry no rejection that names a locked partition.
+func WithFailAtStuckLock(ctx context.Context) context.Context {
+	return context.WithValue(ctx, failAtStuckLockKey{}, true)
+}
+
+// FailsAtStuckLock reports whether ctx derives from WithFailAtStuckLock.
+func FailsAtStuckLock(ctx context.Context) bool { return ctx.Value(failAtStuckLockKey{}) != nil }

@@ -39,6 +39,8 @@ type State struct {
 	// out an overload: its sender has few in flight, so waiting slows it down,
 	// whereas a refusal would make it repeat the parts that had succeeded.
 	IsWrite, IsBulk, IsLargeWrite bool
+	// FailsAtStuckLock ends a read at a failure with a locked partition.
+	FailsAtStuckLock bool
 
 	inFlight     bool
 	attemptCount int
@@ -110,6 +112,9 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 		pb.Failure_REASON_RESTORING:
 		return Decision{Result: s.newResult(response.Failure)}
 	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
+		if s.FailsAtStuckLock && len(response.Failure.LockedPartition) > 0 {
+			return Decision{Result: s.newResult(response.Failure)}
+		}
 		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw(CauseOverload) {
 			// A prompt refusal sheds lasting load, but only a write that is not in doubt can be refused.
 			if !s.IsInDoubt() && !response.Failure.Transient {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 )
 
 // lockedPageTimeout suffices for a node to report a lock as unresolvable.
@@ -24,6 +25,8 @@ type PartialStore struct {
 
 	skipped keys.RangeSet
 	notify  func(message string)
+	// hasOldNode means that a node has rejected ScanRequest.fail_at_stuck_lock.
+	hasOldNode bool
 	// saveMissingRanges, if set, is called after each change of MissingRanges.
 	saveMissingRanges func() error
 }
@@ -68,7 +71,15 @@ func (s *PartialStore) scanUnlessLocked(ctx context.Context, start, end, cursor 
 	}
 	promptContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	failsAtStuckLock := len(s.skipped) > 0 && cursor == "" && !s.hasOldNode
+	if failsAtStuckLock {
+		promptContext = partitionread.WithFailAtStuckLock(promptContext)
+	}
 	page, err := s.LineStore.ScanSnapshotPage(promptContext, start, end, cursor, limit)
+	if failsAtStuckLock && isRejected(err, client.ReasonInvalid) {
+		s.hasOldNode = true
+		return s.scanUnlessLocked(ctx, start, end, cursor, limit)
+	}
 	if getLockedPartition(err) == "" && errors.Is(err, context.DeadlineExceeded) {
 		return s.LineStore.ScanSnapshotPage(ctx, start, end, cursor, limit)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 )
 
 // outageStore has one page for each record. Its keys do not serve, are locked, or interrupt the export.
@@ -83,4 +84,32 @@ func TestExportEndsAtStuckLockUnlessItIsPartial(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, keys.RangeSet{{Start: []byte("seat#1"), End: []byte("seat$")}}, missing)
 	require.Equal(t, 2, countLines(t, path))
+}
+
+// countingStore counts the scans with fail_at_stuck_lock, which it rejects if isOld.
+type countingStore struct {
+	outageStore
+	isOld     bool
+	scanCount int
+}
+
+func (s *countingStore) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error) {
+	if partitionread.FailsAtStuckLock(ctx) {
+		if s.scanCount++; s.isOld {
+			return client.Page{}, &client.RejectedError{Reason: client.ReasonInvalid}
+		}
+	}
+	return s.outageStore.ScanSnapshotPage(ctx, start, end, cursor, limit)
+}
+
+func TestPartialExportFailsAtLaterLocksUnlessNodeIsOld(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		store, path := &countingStore{outageStore: newOutageStore("seat#1", "x", "y", "z"), isOld: isOld}, filepath.Join(t.TempDir(), "export")
+		store.lockedPartition = "seat#"
+		_, err := exportPartially(t, store, path)
+		require.NoError(t, err)
+		require.Equal(t, 3, countLines(t, path))
+		require.Positive(t, store.scanCount)
+		require.Equal(t, isOld, store.scanCount == 1)
+	}
 }
