@@ -328,3 +328,14 @@ func BenchmarkRestorePrefix(b *testing.B) {
 	clients.Wait()
 	b.Run("clients", func(b *testing.B) { latencies.reportPercentiles(b, "get-and-put") })
 }
+
+func TestPrefixRestoreNamesOtherParticipantsOfOutsideHome(t *testing.T) {
+	cluster := startCluster(t, 1, "order/", "seat/")
+	store, directory := connect(t, cluster.Endpoints()...), createBackup(t, cluster)
+	_, err := store.Txn(t.Context(), []client.Op{client.OpPut("cart/1", nil), client.OpPut("order/1", nil), client.OpPut("seat/1", nil)})
+	require.NoError(t, err)
+	err = replaceSeats(t, store, directory, false)
+	require.ErrorIs(t, err, backup.ErrNeedsForce)
+	require.ErrorContains(t, err, `"cart/1"`)
+	require.ErrorContains(t, err, `"order/1"`)
+}

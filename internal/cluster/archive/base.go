@@ -126,7 +126,15 @@ type Selection struct {
 	Ranges keys.RangeSet
 }
 
-// SelectBases gives each key of ranges the first of candidates that has it.
+// DamagedBaseError is a piece.ErrCorrupt of a base's own file, whose keys are therefore unknown.
+type DamagedBaseError struct {
+	Name BaseName
+	error
+}
+
+func (e *DamagedBaseError) Unwrap() error { return e.error }
+
+// SelectBases gives each key of ranges the first of candidates that has it. It may return a DamagedBaseError.
 func (a *Archive) SelectBases(
 	ctx context.Context, runtime env.Runtime, candidates []BaseName, ranges keys.RangeSet,
 ) (selections []Selection, uncovered keys.RangeSet, err error) {
@@ -137,7 +145,9 @@ func (a *Archive) SelectBases(
 			return nil
 		})
 		for index, base := range bases {
-			if errs[index] != nil {
+			if errors.Is(errs[index], piece.ErrCorrupt) {
+				return nil, nil, &DamagedBaseError{names[index], errs[index]}
+			} else if errs[index] != nil {
 				return nil, nil, errs[index]
 			}
 			if covered := ranges.Intersect(base.GetRange()); len(covered) > 0 {

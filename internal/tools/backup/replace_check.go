@@ -15,8 +15,14 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
 
-// maxArchiveLag bounds the wait for the archive to reach the latest links.
-const maxArchiveLag = 10 * time.Second
+const (
+	// maxArchiveLag bounds the wait for the archive to reach the latest links.
+	maxArchiveLag = 10 * time.Second
+	// homeLinksTimeout bounds the wait for shards outside the ranges, which the restore does not need.
+	homeLinksTimeout = 10 * time.Second
+	// The links of more than maxHomeRangeCount ranges are read with one request for each shard between them.
+	maxHomeRangeCount = 256
+)
 
 // checkTransactions refuses, or with Force warns, if a transaction since the backup may have written keys both inside and outside the ranges.
 func (r *Replacement) checkTransactions(ctx context.Context, links []*pb.TxnLink) error {
@@ -44,16 +50,16 @@ func (r *Replacement) checkTransactions(ctx context.Context, links []*pb.TxnLink
 // An archive names them exactly. Links, which may cover more, stand for the part of the log that it lacks.
 func (r *Replacement) findLinkedPartitions(ctx context.Context, links []*pb.TxnLink) (linked []keys.Range) {
 	if r.isForeign {
-		return r.listLaterLinks(links, []Piece{{}})
+		return r.addLinksOfHomes(ctx, r.listLaterLinks(links, []Piece{{}}), []Piece{{}})
 	} else if r.laterTxns == nil {
-		return r.listLaterLinks(links, r.source.Manifest.Pieces)
+		return r.addLinksOfHomes(ctx, r.listLaterLinks(links, r.source.Manifest.Pieces), r.source.Manifest.Pieces)
 	}
 	listUnarchived := func() keys.RangeSet { return r.listLaterLinks(links, r.laterTxns.Ends) }
 	if len(listUnarchived()) > 0 {
 		deadline := time.Now().Add(maxArchiveLag)
 		if err := adminclient.Poll(ctx, func() (bool, error) {
 			isLast, err := time.Now().After(deadline), r.laterTxns.ReadLog(ctx)
-			return isLast || err != nil || len(listUnarchived()) == 0, err
+			return isLast || err != nil || len(listUnarchived()) == 0 && !r.laterTxns.LacksDecisions(), err
 		}); err != nil {
 			r.Notify(fmt.Sprintf("Warning: the later transactions cannot be named exactly: %v", err))
 		}
@@ -61,22 +67,49 @@ func (r *Replacement) findLinkedPartitions(ctx context.Context, links []*pb.TxnL
 	for _, partition := range slices.Sorted(maps.Keys(r.laterTxns.OutsidePartitions)) {
 		linked = append(linked, keys.Range{Start: []byte(partition), End: keys.Successor([]byte(partition))})
 	}
+	var inexact []keys.Range
+	if r.laterTxns.LacksDecisions() {
+		inexact, linked = linked, nil
+	}
 	// An earlier restore may have undone any transaction between its ranges.
 	everLinked := r.listLaterLinks(links, []Piece{{}})
 	for _, replaced := range keys.NewRangeSet(r.laterTxns.ReplacedTogether) {
-		linked = append(linked, everLinked.Intersect(replaced)...)
+		inexact = append(inexact, everLinked.Intersect(replaced)...)
 	}
-	return append(linked, listUnarchived()...)
+	return append(linked, r.addLinksOfHomes(ctx, keys.NewRangeSet(append(inexact, listUnarchived()...)), []Piece{{}})...)
+}
+
+// addLinksOfHomes adds the later links of linked, because a participant links only to its home, and only that to the other participants.
+func (r *Replacement) addLinksOfHomes(ctx context.Context, linked keys.RangeSet, pieces []Piece) keys.RangeSet {
+	if len(linked) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, homeLinksTimeout)
+	defer cancel()
+	homes := keys.RangeSet{{Start: linked[0].Start, End: linked[len(linked)-1].End}}
+	if len(linked) <= maxHomeRangeCount {
+		homes = linked
+	}
+	status, err := runRestoreStep(ctx, r.store, &pb.RestoreStep{Action: pb.RestoreStep_ACTION_READ, Fence: r.fence}, homes)
+	if err != nil {
+		r.Notify(fmt.Sprintf("Warning: the later transactions may have written keys that cannot be named: %v", err))
+	}
+	return keys.NewRangeSet(slices.Concat(linked, r.listLaterLinksOf(linked, status.Links, pieces)))
 }
 
 // listLaterLinks returns the other ends of those links that are later than the last versions of pieces, as far as they lie outside the ranges.
 func (r *Replacement) listLaterLinks(links []*pb.TxnLink, pieces []Piece) keys.RangeSet {
+	return r.listLaterLinksOf(r.Ranges, links, pieces)
+}
+
+// listLaterLinksOf is listLaterLinks for the links that begin in sources.
+func (r *Replacement) listLaterLinksOf(sources keys.RangeSet, links []*pb.TxnLink, pieces []Piece) keys.RangeSet {
 	var linked []keys.Range
 	for _, link := range links {
 		// The version counter of a key only rises, whichever shard owns it.
 		backupVersion := uint64(math.MaxUint64)
 		for _, piece := range pieces {
-			if part := piece.GetRange().Intersect(link.Range()); !part.IsEmpty() && slices.ContainsFunc(r.Ranges, part.Overlaps) {
+			if part := piece.GetRange().Intersect(link.Range()); !part.IsEmpty() && slices.ContainsFunc(sources, part.Overlaps) {
 				backupVersion = min(backupVersion, uint64(piece.LastVersion))
 			}
 		}

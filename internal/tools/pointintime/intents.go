@@ -110,9 +110,9 @@ func (p *pendingIntents) findCommits(ctx context.Context, reader *reader, at ids
 		return visitTxnChanges(command.Entry.TxnChanges, addDecision)
 	}
 	search.enterBase = func(_ *position, base archive.Selection) error { return visitTxnChanges(base.TxnTable, addDecision) }
-	selections, err := reader.selectBases(ctx, keys.NewRangeSet(p.homes), at)
+	selected, err := reader.selectBases(ctx, keys.NewRangeSet(p.homes), at)
 	if err == nil {
-		err = search.traverseBases(ctx, selections)
+		err = search.traverseBases(ctx, selected.bases)
 	}
 	if err != nil {
 		return fmt.Errorf("find the decisions of unfinished transactions: %w", err)

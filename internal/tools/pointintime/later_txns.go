@@ -14,7 +14,7 @@ import (
 
 // LaterTxns finds the transactions that committed after a State, and wrote both inside and outside some ranges.
 type LaterTxns struct {
-	// OutsidePartitions has the home of each, or else its participants.
+	// OutsidePartitions has their homes and participants.
 	OutsidePartitions map[string]bool
 	// ReplacedTogether has the keys that later restores have replaced together with some of the ranges.
 	ReplacedTogether []keys.Range
@@ -26,11 +26,14 @@ type LaterTxns struct {
 	from   ids.Timestamp
 	// homes has the unreleased intents of the ranges, by partition.
 	homes map[intentKey]string
+	// outsideHomes has the committed attempts whose decisions, which list their participants, have yet to be read.
+	outsideHomes map[pb.TxnAttemptID]string
 }
 
 // NewLaterTxns takes ranges of the state, and reads nothing.
 func (s *State) NewLaterTxns(ranges keys.RangeSet) *LaterTxns {
 	l := &LaterTxns{OutsidePartitions: map[string]bool{}, state: s, ranges: ranges, from: s.Time + 1, homes: map[intentKey]string{}}
+	l.outsideHomes = map[pb.TxnAttemptID]string{}
 	for _, part := range s.Parts {
 		l.Ends = append(l.Ends, piece.Descriptor{Start: part.Start, End: part.End, LastVersion: part.Piece.LastVersion})
 	}
@@ -44,7 +47,7 @@ func (s *State) NewLaterTxns(ranges keys.RangeSet) *LaterTxns {
 
 // ReadLog continues to the archive's present end.
 func (l *LaterTxns) ReadLog(ctx context.Context) error {
-	selections, err := l.state.reader.selectBases(ctx, l.ranges, l.state.Time)
+	selected, err := l.state.reader.selectBases(ctx, l.ranges, l.state.Time)
 	if err != nil {
 		return err
 	}
@@ -64,10 +67,42 @@ func (l *LaterTxns) ReadLog(ctx context.Context) error {
 		ends, endTime = append(ends, piece.Descriptor{Start: last.shard.Start, End: last.shard.End, LastVersion: lastVersions[last.shard.Id]}), min(endTime, last.time)
 		return nil
 	}
-	if err = search.traverseBases(ctx, selections); err == nil {
-		l.Ends, l.from = ends, max(l.from, endTime)
+	if err := search.traverseBases(ctx, selected.bases); err != nil {
+		return err
 	}
-	return err
+	l.Ends, l.from = ends, max(l.from, endTime)
+	return l.readDecisions(ctx)
+}
+
+// readDecisions adds the participants of outsideHomes, because an intent names only its home.
+func (l *LaterTxns) readDecisions(ctx context.Context) error {
+	var homes []keys.Range
+	for _, home := range l.outsideHomes {
+		homes = append(homes, keys.Range{Start: []byte(home), End: keys.Successor([]byte(home))})
+	}
+	if len(homes) == 0 {
+		return nil
+	}
+	selected, err := l.state.reader.selectBases(ctx, keys.NewRangeSet(homes), l.state.Time)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	search := &traversal{reader: l.state.reader, from: l.state.Time + 1, until: endOfTime}
+	search.visitEnd = func(context.Context, position) error { return nil }
+	search.visit = func(_ position, command *statemachine.Command) error {
+		return visitTxnChanges(command.Entry.TxnChanges, func(change *statepb.TxnChange) {
+			if decision := change.Decision; decision.GetCommitVersion() != 0 && decision.Attempt != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if _, isPending := l.outsideHomes[decision.Attempt.ID()]; isPending {
+					l.addParticipants(decision)
+					delete(l.outsideHomes, decision.Attempt.ID())
+				}
+			}
+		})
+	}
+	return search.traverseBases(ctx, selected.bases)
 }
 
 // addChange may get a change more than once.
@@ -83,19 +118,22 @@ func (l *LaterTxns) addChange(change *statepb.TxnChange) {
 		}
 	case change.Release != nil:
 		key := intentKey{pb.TxnAttemptID{High: change.Release.IdHigh, Low: change.Release.IdLow}, string(keys.Partition(change.Release.Key))}
-		if home, isInside := l.homes[key]; isInside && change.LinkVersion != 0 {
-			l.addPartition([]byte(home))
+		if home, isInside := l.homes[key]; isInside && change.LinkVersion != 0 && !l.ranges.Contains([]byte(home)) {
+			l.OutsidePartitions[home], l.outsideHomes[key.id] = true, home
 		}
 		delete(l.homes, key)
 	case change.Decision.GetCommitVersion() != 0 && l.ranges.Contains(change.Decision.Attempt.GetHome()):
-		for _, participant := range change.Decision.Participants {
-			l.addPartition(keys.Partition(participant.Key))
+		l.addParticipants(change.Decision)
+	}
+}
+
+func (l *LaterTxns) addParticipants(decision *statepb.TxnDecision) {
+	for _, participant := range decision.Participants {
+		if partition := keys.Partition(participant.Key); !l.ranges.Contains(partition) {
+			l.OutsidePartitions[string(partition)] = true
 		}
 	}
 }
 
-func (l *LaterTxns) addPartition(partition []byte) {
-	if !l.ranges.Contains(partition) {
-		l.OutsidePartitions[string(partition)] = true
-	}
-}
+// LacksDecisions reports whether the log that has been read does not name all participants of some transaction.
+func (l *LaterTxns) LacksDecisions() bool { return len(l.outsideHomes) > 0 }

@@ -81,22 +81,46 @@ func newReader(ctx context.Context, source *archive.Archive) (*reader, error) {
 	return &reader{source, names}, err
 }
 
-func (r *reader) selectBases(ctx context.Context, ranges keys.RangeSet, at ids.Timestamp) ([]archive.Selection, error) {
+// baseSelection is the result of archive.SelectBases without the damaged candidates.
+type baseSelection struct {
+	bases     []archive.Selection
+	uncovered keys.RangeSet
+	// skipped is the first of those that had to be passed, or nil.
+	skipped *archive.DamagedBaseError
+}
+
+// selectIntactBases fails for a damaged candidate only if keys stay uncovered, since it may have had them.
+func (r *reader) selectIntactBases(ctx context.Context, candidates []archive.BaseName, ranges keys.RangeSet) (result baseSelection, err error) {
 	runtime := env.NewSystem()
 	defer runtime.Close()
+	for {
+		result.bases, result.uncovered, err = r.SelectBases(ctx, runtime, candidates, ranges)
+		if damage, isDamaged := errors.AsType[*archive.DamagedBaseError](err); isDamaged {
+			index := slices.Index(candidates, damage.Name)
+			candidates, result.skipped = slices.Concat(candidates[:index], candidates[index+1:]), cmp.Or(result.skipped, damage)
+		} else if err == nil && len(result.uncovered) > 0 && result.skipped != nil {
+			return result, result.skipped
+		} else {
+			return result, err
+		}
+	}
+}
+
+// selectBases covers all of ranges.
+func (r *reader) selectBases(ctx context.Context, ranges keys.RangeSet, at ids.Timestamp) (baseSelection, error) {
 	earlier := archive.ListLatestFirst(r.baseNames, at)
-	selections, uncovered, err := r.SelectBases(ctx, runtime, earlier, ranges)
-	if err != nil || len(uncovered) == 0 {
-		return selections, err
+	selected, err := r.selectIntactBases(ctx, earlier, ranges)
+	if err != nil || len(selected.uncovered) == 0 {
+		return selected, err
 	}
-	later, absent, err := r.SelectBases(ctx, runtime, r.baseNames[len(earlier):], uncovered)
+	later, err := r.selectIntactBases(ctx, r.baseNames[len(earlier):], selected.uncovered)
 	if err != nil {
-		return nil, err
-	} else if len(absent) > 0 {
-		return nil, fmt.Errorf("%w: keys %v have no base", ErrNotArchived, absent[0])
+		return baseSelection{}, err
+	} else if len(later.uncovered) > 0 {
+		return baseSelection{}, fmt.Errorf("%w: keys %v have no base", ErrNotArchived, later.uncovered[0])
 	}
-	last := later[len(later)-1]
-	return nil, fmt.Errorf("%w: keys %v can be restored only from %s on", ErrNotArchived, last.Ranges[0], FormatTime(last.Time))
+	last := later.bases[len(later.bases)-1]
+	return baseSelection{}, fmt.Errorf("%w: keys %v can be restored only from %s on", ErrNotArchived, last.Ranges[0], FormatTime(last.Time))
 }
 
 // position is an entry of a shard, and the keys that follow it from there.
@@ -129,12 +153,10 @@ type traversal struct {
 
 // refuseEnd returns why the keys of last cannot be restored to a later time.
 func (r *reader) refuseEnd(ctx context.Context, last position) error {
-	runtime := env.NewSystem()
-	defer runtime.Close()
-	later, _, err := r.SelectBases(ctx, runtime, r.baseNames[len(archive.ListLatestFirst(r.baseNames, last.time)):], last.ranges)
+	selected, err := r.selectIntactBases(ctx, r.baseNames[len(archive.ListLatestFirst(r.baseNames, last.time)):], last.ranges)
 	if err != nil {
 		return err
-	} else if len(later) > 0 && later[0].Shard != last.shard.ShardID() { // A shard's own base can be ahead of its log.
+	} else if later := selected.bases; len(later) > 0 && later[0].Shard != last.shard.ShardID() { // A shard's own base can be ahead of its log.
 		if isAwaited, err := r.isUploadAwaited(ctx, last, later[0].Shard, later[0].Index); err != nil || !isAwaited {
 			return cmp.Or(err, error(&GapError{last.shard.ShardID(), last.index + 1, later[0].Ranges[0], last.time, later[0].Time}))
 		}
@@ -326,12 +348,14 @@ func (r *reader) findLatestTime(ctx context.Context, ranges keys.RangeSet, limit
 	}}
 	for search.until != latest {
 		search.until = latest
-		selections, err := r.selectBases(ctx, ranges, latest)
+		selected, err := r.selectBases(ctx, ranges, latest)
 		if err == nil {
-			err = search.traverseBases(ctx, selections)
+			err = search.traverseBases(ctx, selected.bases)
 		}
 		if err != nil {
 			return 0, err
+		} else if selected.skipped != nil && selected.skipped.Name.Time > latest { // The keys may continue from that base.
+			return 0, selected.skipped
 		}
 	}
 	return latest, nil

@@ -278,3 +278,52 @@ func TestRangeDeletesTakeLinearWork(t *testing.T) {
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(count*16<<10), name)
 	}
 }
+
+func TestDamagedBaseRefusesOnlyKeysThatHaveNoOtherSource(t *testing.T) {
+	a, carts, seats := &testArchive{t: t}, newShard(2, "", "seat"), newShard(3, "seat", "")
+	addDamagedBase := func(index ids.Index, at ids.Timestamp) {
+		require.NoError(t, objectstore.WriteObject(t.Context(), a, archive.BaseName{Time: at, Shard: 3, Index: index}.String(), []byte("damaged")))
+	}
+	requireRefusal := func(at ids.Timestamp) {
+		_, err := a.replay(Options{Time: at, Ranges: keys.RangeSet{seats.Range()}})
+		require.ErrorIs(t, err, piece.ErrCorrupt)
+	}
+	a.addBase(carts, 1, 5)
+	a.addSegment(2, 1, newIdleEntry(10), newIdleEntry(50))
+	addDamagedBase(3, 30)
+	a.requireLatestTime(49, carts.Range())
+	requireRefusal(0)
+
+	a.addBase(seats, 1, 5)
+	a.addSegment(3, 1, newIdleEntry(10))
+	requireRefusal(0) // The earlier base would give a time that is not the latest.
+	requireRefusal(40)
+	a.addSegment(3, 2, newIdleEntry(30), newIdleEntry(60))
+	a.requireLatestTime(59, seats.Range())
+}
+
+func TestLaterTxnsIncludeOtherParticipantsOfOutsideHome(t *testing.T) {
+	a, seats, intent := &testArchive{t: t}, newShard(3, "seat", ""), newIntent("seat/1", "cart/1")
+	a.addBase(newShard(2, "", "seat"), 1, 5)
+	a.addBase(seats, 1, 5)
+	a.addSegment(2, 1, newIdleEntry(15))
+	a.addSegment(3, 1, newIdleEntry(15), newTxnEntry(20, intent),
+		newTxnEntry(40, &statepb.TxnChange{Release: &statepb.TxnReference{IdLow: intent.Intent.Attempt.IdLow, Key: []byte("seat/1")}, LinkVersion: 7}))
+	state, err := a.replay(Options{Time: 10, Ranges: keys.RangeSet{seats.Range()}})
+	require.NoError(t, err)
+	later := state.NewLaterTxns(keys.RangeSet{seats.Range()})
+	require.NoError(t, later.ReadLog(t.Context()))
+	require.Equal(t, map[string]bool{"cart/1": true}, later.OutsidePartitions)
+	require.True(t, later.LacksDecisions())
+
+	newDecision := func(attempt *pb.TxnAttempt, key string) *statepb.TxnChange {
+		return &statepb.TxnChange{Decision: &statepb.TxnDecision{
+			Attempt: attempt, CommitVersion: 7, Participants: []*pb.TxnParticipant{{Key: []byte(key)}, {Key: []byte("seat/1")}},
+		}}
+	}
+	a.addSegment(2, 2, newTxnEntry(30, newDecision(intent.Intent.Attempt, "order/1")),
+		newTxnEntry(35, newDecision(&pb.TxnAttempt{IdLow: 1, Home: []byte("cart/1")}, "order/2")))
+	require.NoError(t, later.ReadLog(t.Context()))
+	require.Equal(t, map[string]bool{"cart/1": true, "order/1": true}, later.OutsidePartitions)
+	require.False(t, later.LacksDecisions())
+}

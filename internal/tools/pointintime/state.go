@@ -39,7 +39,7 @@ type State struct {
 	Bases []archive.BaseName
 	// LastVersion is at least every version that a key has had.
 	LastVersion ids.Version
-	// LacksIdempotencyResults means that a base was taken without some that have not expired at Time.
+	// LacksIdempotencyResults means that a base, or the log after it, marks some as missing that have not expired at Time.
 	LacksIdempotencyResults bool
 
 	reader  *reader
@@ -88,7 +88,7 @@ func replayAt(ctx context.Context, reader *reader, options Options) (_ *State, h
 	if len(options.Bases) > 0 {
 		baseReader.baseNames = options.Bases
 	}
-	selections, err := baseReader.selectBases(ctx, options.Ranges, options.Time)
+	selected, err := baseReader.selectBases(ctx, options.Ranges, options.Time)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,7 +96,7 @@ func replayAt(ctx context.Context, reader *reader, options Options) (_ *State, h
 	if state.changes, err = openChangeStore(options.SpoolDirectory); err != nil {
 		return nil, nil, err
 	}
-	if err := state.replayLogs(ctx, selections, options.ReportProgress); err != nil {
+	if err := state.replayLogs(ctx, selected.bases, options.ReportProgress); err != nil {
 		return nil, nil, errors.Join(err, state.Close())
 	}
 	if err := state.intents.findCommits(ctx, reader, state.Time); err != nil {
