@@ -13,6 +13,8 @@ const MAX_LOAD_BYTES = 1 << 20;
 const RECORD_OVERHEAD_BYTES = 32;
 const MAX_KEY_BYTES = 4096;
 const MAX_VALUE_BYTES = 1 << 20;
+const BASE_VERSION_LIMIT = 1n << 62n;
+const VERSION_LIMIT_GROWTH_PER_MS = 1_024_000n;
 const END_OF_EXPIRIES_MS = Date.UTC(10_000, 0);
 /** The records of a scan can be loaded as they are. */
 const RECORD_FIELDS = ["key", "value", "expiresAt", "expiresAtMicros", "version"];
@@ -68,6 +70,15 @@ function convertExpiry(record: LoadRecord): bigint {
   return expiresAtMicros;
 }
 
+/** The limit is that of the nodes, and grows with time. */
+function convertLoadedVersion(record: LoadRecord): bigint {
+  const version = toVersion("version", record.version ?? 0n);
+  if (version <= BASE_VERSION_LIMIT) return version;
+  const limit = BASE_VERSION_LIMIT + VERSION_LIMIT_GROWTH_PER_MS * BigInt(Date.now());
+  if (version > limit) throw newArgumentError("version", version, `at most ${limit}`);
+  return version;
+}
+
 function convertLoadRecord(record: LoadRecord | ConditionalLoadRecord, isConditional: boolean): LoadEntry {
   checkOptionNames(record, isConditional ? [...RECORD_FIELDS, "expectedVersion"] : RECORD_FIELDS);
   const key = toBytes("key", record.key);
@@ -81,7 +92,7 @@ function convertLoadRecord(record: LoadRecord | ConditionalLoadRecord, isConditi
   return {
     key,
     value,
-    version: toVersion("version", record.version ?? 0n),
+    version: convertLoadedVersion(record),
     expiresAtMicros: convertExpiry(record),
     expectedVersion: "expectedVersion" in record ? toVersion("expectedVersion", record.expectedVersion) : 0n,
   };

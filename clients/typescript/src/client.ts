@@ -13,7 +13,7 @@ import {
 import { deleteRange, loadRecords } from "./bulk-writes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { GET, SCAN, TXN } from "./encoding.js";
-import { ConflictError, createWithoutStack, RejectedError } from "./errors.js";
+import { ConflictError, createWithoutStack, RejectedError, UnknownOutcomeError } from "./errors.js";
 import * as pb from "./protocol.js";
 import { readKeys, scanRecords } from "./reads.js";
 import { convertOptionalRecord, convertRecord, copyBytes } from "./records.js";
@@ -175,11 +175,17 @@ export class Client {
         mutations: builder.mutations,
         idempotencyKey: toIdempotencyKey(options.idempotencyKey),
       };
-      return this.#dispatcher.execute(TXN, request, options).then(convertWriteResponse);
+      const isReadOnly = !request.idempotencyKey?.length && request.mutations.every(({ kind }) => kind === pb.Mutation_Kind.GET);
+      return this.#dispatcher.execute(TXN, request, options).then(convertWriteResponse, isReadOnly ? throwAsRejected : undefined);
     } catch (error) {
       return Promise.reject(error);
     }
   }
+}
+
+/** A transaction that stores nothing cannot apply later. */
+function throwAsRejected(error: unknown): never {
+  throw error instanceof UnknownOutcomeError ? new RejectedError("unavailable", error.detail) : error;
 }
 
 function convertWriteResponse({

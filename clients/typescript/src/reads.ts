@@ -8,11 +8,17 @@ import { convertOptionalRecord, convertRecord } from "./records.js";
 import type { CallOptions, StoredRecord } from "./types.js";
 
 const MAX_BATCH_KEYS = 10_000;
+/** A batch of more keys puts several partitions in one request, which a shard still counts as a cheap read. */
+const TARGET_REQUEST_COUNT = 128;
 /** How often the read of one partition starts again. */
 const MAX_RESTART_COUNT = 8;
 /** A scan reads this many pages of a partition, about 64 MiB, before it yields the first record. */
 const MAX_JOINED_PAGES = 32;
 const PARTITION_SEPARATOR = 0x23;
+
+function getPartition(key: Buffer): string {
+  return key.toString("latin1", 0, key.indexOf(PARTITION_SEPARATOR) + 1 || key.length);
+}
 
 async function restartIfSnapshotLost<Result>(read: () => Promise<Result>): Promise<Result> {
   for (let restartCount = 0; ; restartCount++) {
@@ -24,35 +30,53 @@ async function restartIfSnapshotLost<Result>(read: () => Promise<Result>): Promi
   }
 }
 
-async function readPartition(execute: Execute, keys: Buffer[], options: CallOptions, start: number): Promise<pb.Record[]> {
+async function readAscendingKeys(execute: Execute, keys: Buffer[], options: CallOptions, start: number): Promise<pb.Record[]> {
   let records: pb.Record[] = [];
   for (let snapshotId: bigint | undefined; records.length < keys.length;) {
     const response = await execute(GET, { keys: keys.slice(records.length), snapshotId }, options, start);
     records = records.concat(response.records ?? []);
-    snapshotId = response.snapshotId;
+    // A snapshot would be stale for the next partition.
+    const [lastKey, nextKey] = [keys[records.length - 1], keys[records.length]];
+    snapshotId = lastKey && nextKey && getPartition(lastKey) === getPartition(nextKey) ? response.snapshotId : undefined;
   }
   return records;
 }
 
-/** Sends a request for each partition, which reads all shards at once. */
-export async function readKeys(dispatcher: Dispatcher, keys: Buffer[], options: CallOptions): Promise<(StoredRecord | undefined)[]> {
-  if (keys.length > MAX_BATCH_KEYS) throw newArgumentError("keys.length", keys.length, `at most ${MAX_BATCH_KEYS}`);
-  const partitions = new Map<string, { key: Buffer; index: number }[]>();
-  for (const [index, key] of keys.entries()) {
-    const partition = key.toString("latin1", 0, key.indexOf(PARTITION_SEPARATOR) + 1 || key.length);
+interface IndexedKey {
+  key: Buffer;
+  index: number;
+}
+
+/** Returns ascending runs of whole partitions. A run of several partitions has at most `maxKeyCount` keys. */
+function groupPartitions(keys: Buffer[], maxKeyCount: number): IndexedKey[][] {
+  const partitions = new Map<string, IndexedKey[]>();
+  for (const entry of keys.map((key, index) => ({ key, index })).toSorted((a, b) => Buffer.compare(a.key, b.key))) {
+    const partition = getPartition(entry.key);
     const entries = partitions.get(partition) ?? [];
-    entries.push({ key, index });
+    entries.push(entry);
     partitions.set(partition, entries);
   }
+  const groups: IndexedKey[][] = [];
+  for (const entries of partitions.values()) {
+    const last = groups.at(-1);
+    if (last && last.length + entries.length <= maxKeyCount) last.push(...entries);
+    else groups.push(entries);
+  }
+  return groups;
+}
+
+/** Sends a request for each group of partitions, which reads all shards at once. */
+export async function readKeys(dispatcher: Dispatcher, keys: Buffer[], options: CallOptions): Promise<(StoredRecord | undefined)[]> {
+  if (keys.length > MAX_BATCH_KEYS) throw newArgumentError("keys.length", keys.length, `at most ${MAX_BATCH_KEYS}`);
+  const groups = groupPartitions(keys, Math.ceil(keys.length / TARGET_REQUEST_COUNT));
   const records = Array.from<StoredRecord | undefined>({ length: keys.length });
   const start = performance.now();
-  const readEntries = async (execute: Execute, entries: { key: Buffer; index: number }[]): Promise<void> => {
-    entries.sort((a, b) => Buffer.compare(a.key, b.key));
+  const readEntries = async (execute: Execute, entries: IndexedKey[]): Promise<void> => {
     const sortedKeys = entries.map(({ key }) => key);
-    const found = await restartIfSnapshotLost(() => readPartition(execute, sortedKeys, options, start));
+    const found = await restartIfSnapshotLost(() => readAscendingKeys(execute, sortedKeys, options, start));
     for (const [position, { index }] of entries.entries()) records[index] = convertOptionalRecord(found[position]);
   };
-  await dispatcher.executeParts((execute) => Promise.all([...partitions.values()].map((entries) => readEntries(execute, entries))));
+  await dispatcher.executeParts((execute) => Promise.all(groups.map((entries) => readEntries(execute, entries))));
   return records;
 }
 

@@ -178,3 +178,37 @@ test("two endpoints outvote a node of another cluster", async (context) => {
   await assert.rejects(Client.connect({ endpoints: [...foreign.endpoints, ...first.endpoints] }), /different clusters/);
   await assert.rejects(Client.connect({ endpoints: foreign.endpoints, clusterId: "first", timeoutMs: 200 }), { reason: "unavailable" });
 });
+
+test("a transaction of only gets is rejected, not unknown, unless it has an idempotency key", async (context) => {
+  const { store } = await connectToScript(context, []);
+  const operations = [{ op: "get", key: "key" }] as const;
+  await assert.rejects(store.txn(operations, { timeoutMs: 50 }), { name: "RejectedError", reason: "unavailable" });
+  await assert.rejects(store.txn(operations, { timeoutMs: 50, idempotencyKey: "order" }), UnknownOutcomeError);
+});
+
+test("a load with a version beyond the limit sends none of its records", async (context) => {
+  const { endpoints, requests } = await startNode(context, () => ({ ...APPLIED, loadedCount: 1 }));
+  const store = await connect(context, { endpoints });
+  const first = { key: "a", value: "", version: (1n << 62n) + 1n };
+  await assert.rejects(store.load([first, { key: "z", value: "", version: 1n << 63n }]), { name: "RejectedError", reason: "invalid" });
+  assert.equal(requests.length, 0);
+  await store.load([first]);
+});
+
+test("a batch of many partitions takes few requests, and divides no partition between them", async (context) => {
+  // Like a shard, the node answers only a prefix of the keys, and names its snapshot also at the end of a partition.
+  const { endpoints, requests } = await startNode(context, ({ get: { keys = [] } = {} }) => ({
+    ...APPLIED,
+    records: keys.slice(0, 60).map((key) => ({ key, value: key, version: 1n })),
+    snapshotId: 1n,
+  }));
+  const store = await connect(context, { endpoints });
+  const keys = Array.from({ length: 9999 }, (_, index) => `${index % 3333}#${index}`);
+  const records = await store.batchGet(keys);
+  assert.deepEqual(
+    records.map((record) => record?.value.toString()),
+    keys,
+  );
+  assert.ok(requests.length < 300, `${requests.length} requests`);
+  assert.ok(requests.every(({ get }) => get?.keys?.length && get.keys.length % 3 === 0 && !get.snapshotId));
+});
