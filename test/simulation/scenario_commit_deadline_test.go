@@ -116,6 +116,28 @@ func TestRestartedTransactionHasCommitDeadline(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) { s.Less(s.measureWaitBehindLateCheckout(1), maxLockDelay) })
 }
 
+// Neither lock is on a key that was watched at its prepare.
+func TestLockOfUnwatchedKeyDelaysWatchedPartitionBriefly(t *testing.T) {
+	runTxnScenarios(t, nameVariants("before the lock", "after the lock"), func(s txnScenario, watchTime string) {
+		watchNeighbor := func() *Watcher {
+			return s.establishWatch(s.other, &pb.WatchRequest{Start: []byte(neighborSeat), End: []byte(neighborSeat + "z")})
+		}
+		var watcher *Watcher
+		if watchTime == "before the lock" {
+			watcher = watchNeighbor()
+		}
+		isolated := s.stallCheckout(false)
+		if watcher == nil {
+			watcher = watchNeighbor()
+		}
+		write := s.sendTxn(s.other, newCheckout("second", neighborSeat))
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, write)
+		s.Less(write.getLatency(), maxLockDelay)
+		isolated.Release()
+		s.waitForEvent(watcher, pb.WatchEvent_KIND_PUT, neighborSeat)
+	})
+}
+
 func TestKnownBugHomeOfSlowCommitsHoldsWatchedPartition(t *testing.T) {
 	t.Parallel()
 	delay := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks})).measureWaitBehindLateCheckout(2)

@@ -48,10 +48,7 @@ func TestOverlappingIncrementsReturnOnlyExactValues(t *testing.T) {
 func TestCounterValueIsExactBesideWrongClocks(t *testing.T) {
 	runTxnScenario(t, func(s txnScenario) {
 		const limit = 10
-		shardID, voters := s.FindRoute(homeSeat).Shard.Id, []*Machine{s.addNode(), s.addNode(), s.addNode()}
-		for index, source := range []*Machine{s.follower, s.other, s.leader} {
-			s.moveReplica(shardID, source, voters[index])
-		}
+		voters := s.moveHomeToNewNodes()
 		for _, m := range voters {
 			m.SetClockOffset(-3 * time.Second)
 		}

@@ -91,3 +91,21 @@ func TestStandingQueueForOneKeyKeepsCommitting(t *testing.T) {
 		s.Greater(appliedCount, 20)
 	})
 }
+
+// A failure names at most 64 holders, and a resolution takes two commits across the slow links.
+func TestManyAbandonedLocksDelayRequestBriefly(t *testing.T) {
+	runTxnScenario(t, func(s txnScenario) {
+		const lockCount = 1000
+		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
+		s.Network.Drop(func(p *Packet) bool { return p.From == s.follower && txnSteps["release"].matchPacket(p) })
+		for index := range lockCount {
+			s.follower.Send(addOperations(NewPut(fmt.Sprint("order", index), ""), newCheck(pb.Condition_KIND_ABSENT, rightSeat)), func(*pb.Response) {})
+		}
+		s.WaitUntil("all have locked the key", func() bool { return s.leader.Node().GetTxnStats().LockCount == lockCount })
+		s.follower.Kill()
+		s.delayAllLinks(20 * time.Millisecond)
+		write := s.sendTxn(s.leader, NewPut(rightSeat, "second"))
+		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, write)
+		s.Less(write.getLatency(), maxLockDelay)
+	})
+}

@@ -151,10 +151,7 @@ func TestRestoredRecordFollowsEarlierWritesOfItsPartition(t *testing.T) {
 func TestAbortWaitsForDiskSpaceOfPostponedEvents(t *testing.T) {
 	t.Parallel()
 	s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
-	homeID, voters := s.FindRoute(homeSeat).Shard.Id, []*Machine{s.addNode(), s.addNode(), s.addNode()}
-	for index, source := range []*Machine{s.follower, s.other, s.leader} {
-		s.moveReplica(homeID, source, voters[index])
-	}
+	s.moveHomeToNewNodes()
 	watcher, isolated := s.watchLeftPartition(), s.stallCheckout(false)
 	for range 6 {
 		s.executeUnrecorded(s.other, NewPut(neighborSeat, strings.Repeat("x", 300<<10)))

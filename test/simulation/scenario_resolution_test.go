@@ -58,10 +58,7 @@ func TestLockIsResolvedOnNearlyFullDisks(t *testing.T) {
 
 // readBehindFullHome reads a seat that an attempt has locked in a healthy shard. Its coordinator has died, and its home's voters have freeBytes.
 func (s txnScenario) readBehindFullHome(freeBytes int64, isCommitted bool) *pb.Response {
-	homeID, voters := s.FindRoute(homeSeat).Shard.Id, []*Machine{s.addNode(), s.addNode(), s.addNode()}
-	for index, source := range []*Machine{s.follower, s.other, s.leader} {
-		s.moveReplica(homeID, source, voters[index])
-	}
+	voters := s.moveHomeToNewNodes()
 	if isCommitted {
 		operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
 		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 func TestTTLsOfTransactionCountFromItsCommit(t *testing.T) {
@@ -34,4 +35,49 @@ func TestTTLsOfTransactionCountFromItsCommit(t *testing.T) {
 		}
 		s.RunFor(ttl + time.Second) // The history has no record of the hold.
 	})
+}
+
+// moveHomeToNewNodes leaves the home's shard no voter in common with the others.
+func (s txnScenario) moveHomeToNewNodes() (voters []*Machine) {
+	homeID := s.FindRoute(homeSeat).Shard.Id
+	voters = []*Machine{s.addNode(), s.addNode(), s.addNode()}
+	for index, source := range []*Machine{s.follower, s.other, s.leader} {
+		s.moveReplica(homeID, source, voters[index])
+	}
+	return voters
+}
+
+func TestClocksOfHomeDoNotSetTTLInHealthyShard(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	for name, injectFault := range map[string]func(voters []*Machine){
+		"two are slow": func(voters []*Machine) {
+			voters[0].SetClockOffset(-8 * time.Second)
+			voters[1].SetClockOffset(-8 * time.Second)
+		},
+		"one is fast, and one is down": func(voters []*Machine) { voters[0].SetClockOffset(time.Hour); voters[1].Kill() },
+	} {
+		s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+		injectFault(s.moveHomeToNewNodes())
+		s.RunFor(10 * time.Second)
+		sentTime := s.Now()
+		s.executeUnrecorded(s.follower, addOperations(NewPut(homeSeat, "order"), newPutIfAbsent(leftSeat, "hold", ttl)))
+		expiry := ids.Timestamp(s.executeUnrecorded(s.other, NewGet(leftSeat)).Records[0].ExpiresAtMicros)
+		s.Greater(expiry.Sub(sentTime), ttl, name)
+		s.Less(expiry.Sub(s.Now()), ttl+time.Second, name)
+	}
+}
+
+func TestTTLsOfTransactionAreEqualBetweenCorrectClocks(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-90 * time.Millisecond, 90 * time.Millisecond} {
+		s := newTxnScenario(newScenario(t, 1, []scenarioOption{withHomeShard, withUniformDisks}))
+		s.moveHomeToNewNodes()
+		for index, m := range s.Machines {
+			m.SetClockOffset(offset * time.Duration(2*(index/3)-1))
+		}
+		s.RunFor(3 * time.Second)
+		s.executeUnrecorded(s.follower, addOperations(newPutIfAbsent(homeSeat, "hold", time.Minute), newPutIfAbsent(leftSeat, "hold", time.Minute)))
+		s.Equal(s.executeUnrecorded(s.other, NewGet(homeSeat)).Records[0].ExpiresAtMicros, s.executeUnrecorded(s.other, NewGet(leftSeat)).Records[0].ExpiresAtMicros)
+	}
 }

@@ -3976,7 +3976,7 @@ type Response struct {
 	// If records is empty, a row of the shard's store has them.
 	ValueSequences []uint64 `protobuf:"varint,261,rep,packed,name=value_sequences,json=valueSequences,proto3" json:"value_sequences,omitempty"`
 	// Only between nodes: that of the attempt's decision, whose commit_version is in version.
-	// For a prepare: the hybrid time of its entry, which that of the commit must not precede.
+	// For a prepare: the times of its entry, which those of the commit must not precede.
 	CommitTime *TxnCommitTime `protobuf:"bytes,210,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The shard is busy with reads of this kind, so the next ones should go to any of its voters.
 	SpreadReads   bool `protobuf:"varint,70,opt,name=spread_reads,json=spreadReads,proto3" json:"spread_reads,omitempty"`

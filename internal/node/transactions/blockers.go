@@ -37,6 +37,8 @@ type blocker struct {
 	// resolutionStart is zero until the first resolution.
 	resolutionStart time.Duration
 	isResolving     bool
+	// sweepOnce is set if a request has met more locks than one failure names. The first resolution among its blockers calls it.
+	sweepOnce func()
 	// isDiskFull is set if the last resolution failed for lack of disk space.
 	isDiskFull bool
 	// At compactionLength, suspensions drops those that have ended.
@@ -44,7 +46,7 @@ type blocker struct {
 	cancelTimer      func()
 }
 
-func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) *blocker {
+func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension, sweepOnce func()) *blocker {
 	b, now := w.blockers[getHolderKey(holder)], w.sender.Runtime.Elapsed()
 	if b == nil {
 		age := w.measureLockAge(holder)
@@ -52,7 +54,9 @@ func (w *LockWaiter) awaitRelease(holder *pb.LockHolder, waiting *suspension) *b
 		w.blockers[getHolderKey(holder)] = b
 		w.subscribeToRelease(b)
 	}
-	b.addSuspension(waiting)
+	if b.addSuspension(waiting); b.resolutionStart == 0 && b.sweepOnce == nil {
+		b.sweepOnce = sweepOnce
+	}
 	b.endTime = now + blockerRetention
 	if c := waiting.call; !c.mayHoldLocks() {
 		b.resolveTime = min(b.resolveTime, c.startTime+maxLockAge)
@@ -72,7 +76,11 @@ func (w *LockWaiter) measureLockAge(holder *pb.LockHolder) time.Duration {
 	if intent == nil {
 		return 0
 	}
-	return max(w.sender.GetClusterTime().Sub(max(holder.Attempt.StartTime(), ids.Timestamp(intent.LogTimeMicros))), 0)
+	return measureIntentAge(intent, w.sender.GetClusterTime())
+}
+
+func measureIntentAge(intent *statepb.TxnIntent, now ids.Timestamp) time.Duration {
+	return max(now.Sub(max(intent.Attempt.StartTime(), ids.Timestamp(intent.LogTimeMicros))), 0)
 }
 
 // findIntent returns nil unless the node leads the shard of holder, and has applied its prepare.
@@ -129,6 +137,9 @@ func (w *LockWaiter) subscribeToRelease(b *blocker) {
 func (w *LockWaiter) resolveIfDue(b *blocker) {
 	if b.isResolving || w.sender.Runtime.Elapsed() < b.resolveTime {
 		return
+	}
+	if b.resolutionStart == 0 && b.sweepOnce != nil {
+		b.sweepOnce()
 	}
 	b.isResolving, b.resolutionStart = true, cmp.Or(b.resolutionStart, w.sender.Runtime.Elapsed())
 	w.sender.resolveHolder(b.holder, func(response *pb.Response) {

@@ -45,7 +45,8 @@ type orderRound struct {
 	// lastVersion is the highest among the intents at the start.
 	lastVersion     uint64
 	unansweredCount int
-	startTime       time.Duration
+	// From passTime on, the round gives up the queries about settled intents.
+	passTime time.Duration
 	// passesSettled is set once the round has given up a query.
 	passesSettled bool
 	cancelTimer   func()
@@ -91,7 +92,7 @@ func (w *LockWaiter) advanceQueue(queue *orderQueue) {
 }
 
 func (w *LockWaiter) startRound(queue *orderQueue) {
-	r := &orderRound{waiter: w, queue: queue, startTime: w.sender.Runtime.Elapsed(), cancelTimer: func() {}}
+	r := &orderRound{waiter: w, queue: queue, passTime: w.sender.Runtime.Elapsed() + maxQueryTime, cancelTimer: func() {}}
 	table, isCovered := r.findTable(), map[pb.TxnAttemptID]bool{}
 	var throughVersion, ownVersion uint64
 	for _, waiting := range queue.queued {
@@ -99,12 +100,15 @@ func (w *LockWaiter) startRound(queue *orderQueue) {
 			r.steps = append(r.steps, orderedStep{throughVersion: c.order.ThroughVersion, waiting: waiting})
 			throughVersion, ownVersion = max(throughVersion, c.order.ThroughVersion), max(ownVersion, findOwnVersion(table, c.Request.Resolution))
 			isCovered[c.Request.Resolution.GetAttempt().ID()] = true
+			if c.order.PassesSettled { // An earlier round has waited, but log time had not reached the settle time yet.
+				r.passTime = w.sender.Runtime.Elapsed() + resubscribeInterval
+			}
 		}
 	}
 	last := *queue
 	queue.hasFailedRelease = false
 	queue.queued, queue.isReleased, queue.undecidedThrough = nil, map[pb.TxnAttemptID]bool{}, map[pb.TxnAttemptID]uint64{}
-	for intent := range table.IteratePendingWrites(queue.partition) {
+	for intent := range table.IterateOrderedWrites(queue.partition) {
 		id := intent.Attempt.ID()
 		if r.lastVersion = max(r.lastVersion, intent.Version); last.undecidedThrough[id] != 0 {
 			queue.undecidedThrough[id] = last.undecidedThrough[id]
@@ -162,7 +166,7 @@ func (r *orderRound) reviewQueries() {
 
 func (r *orderRound) mayPassIntent(table *txntable.Table, intent *statepb.TxnIntent) bool {
 	s := r.waiter.sender
-	return (s.Runtime.Elapsed()-r.startTime >= maxQueryTime || table.HasPostponedWrites(r.queue.partition)) &&
+	return (s.Runtime.Elapsed() >= r.passTime || table.HasPostponedWrites(r.queue.partition)) &&
 		txntable.IsSettled(intent, s.GetClusterTime()) && s.GetClusterVersion().Allows(ids.FeaturePostponedEvents)
 }
 

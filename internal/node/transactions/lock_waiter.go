@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 // Call is a request that a LockWaiter may take over.
@@ -36,6 +38,7 @@ type Call struct {
 // young, and its claims hold back every prepare. So only a home that does not answer can delay it for much longer.
 type LockWaiter struct {
 	sender   *sender
+	sweeper  *Sweeper
 	account  *budget.Account
 	blockers map[holderKey]*blocker
 	claims   claimTable
@@ -74,9 +77,9 @@ type suspension struct {
 	remainingCount int
 }
 
-func newLockWaiter(s *sender) *LockWaiter {
+func newLockWaiter(s *sender, sweeper *Sweeper) *LockWaiter {
 	return &LockWaiter{
-		sender: s, account: s.Queues.NewAccount(), stuckHomes: map[ids.ShardID]time.Duration{},
+		sender: s, sweeper: sweeper, account: s.Queues.NewAccount(), stuckHomes: map[ids.ShardID]time.Duration{},
 		blockers: map[holderKey]*blocker{}, orderQueues: map[string]*orderQueue{}, prepares: map[holderKey]*waitingCall{},
 	}
 }
@@ -252,8 +255,13 @@ func (w *LockWaiter) awaitLocks(c *waitingCall, holders []*pb.LockHolder) {
 	}
 	waiting := c.suspend(len(holders))
 	c.blockers, c.orderKey = c.blockers[:0], nil
+	var sweepOnce func()
+	if len(holders) >= txntable.MaxBlockerCount { // Each further batch of abandoned locks would add two commits to the wait.
+		key := holders[0].Participant.Key
+		sweepOnce = sync.OnceFunc(func() { w.sweeper.resolveOldIntents(w.sender.FindTable(key).GetTable()) })
+	}
 	for _, holder := range holders {
-		c.blockers = append(c.blockers, w.awaitRelease(holder, waiting))
+		c.blockers = append(c.blockers, w.awaitRelease(holder, waiting, sweepOnce))
 	}
 }
 

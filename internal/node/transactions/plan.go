@@ -113,8 +113,11 @@ func (p *plan) mergeResults(prepared []*pb.Response) *pb.TxnPhase {
 	merged := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	phase := &pb.TxnPhase{Prepared: merged}
 	for index := range p.iterateParticipants {
-		if prepareTime := prepared[index].CommitTime; prepareTime.GetHybridTimeMicros() > merged.CommitTime.GetHybridTimeMicros() {
-			merged.CommitTime = prepareTime
+		if times := prepared[index].CommitTime; times != nil {
+			merged.CommitTime = &pb.TxnCommitTime{
+				TtlBaseMicros:    max(times.TtlBaseMicros, merged.CommitTime.GetTtlBaseMicros()),
+				HybridTimeMicros: max(times.HybridTimeMicros, merged.CommitTime.GetHybridTimeMicros()),
+			}
 		}
 		if deadline := prepared[index].CommitDeadlineMicros; deadline != 0 {
 			phase.CommitDeadlineMicros = min(cmp.Or(phase.CommitDeadlineMicros, deadline), deadline)

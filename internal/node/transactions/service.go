@@ -75,8 +75,8 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{}
 	s.Coordinator = newCoordinator(newSender(options, &s.Counters))
-	s.LockWaiter = newLockWaiter(newSender(options, &s.Counters))
 	s.Sweeper = &Sweeper{sender: newSender(options, &s.Counters), running: map[holderKey]bool{}}
+	s.LockWaiter = newLockWaiter(newSender(options, &s.Counters), s.Sweeper)
 	return s
 }
 

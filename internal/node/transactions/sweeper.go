@@ -44,10 +44,13 @@ func (s *Sweeper) finishOverdue(table *txntable.Table) {
 	}
 	for intent := range table.Intents {
 		if now.Sub(intent.Attempt.StartTime()) >= abandonedAge {
-			holder := txntable.DescribeHolder(intent)
-			s.startOnce(getHolderKey(holder), func(done func(*pb.Response)) { s.sender.resolveHolder(holder, done) })
+			s.resolveOnce(txntable.DescribeHolder(intent))
 		}
 	}
+}
+
+func (s *Sweeper) resolveOnce(holder *pb.LockHolder) {
+	s.startOnce(getHolderKey(holder), func(done func(*pb.Response)) { s.sender.resolveHolder(holder, done) })
 }
 
 func (s *Sweeper) startOnce(key holderKey, start func(done func(*pb.Response))) {

@@ -905,7 +905,11 @@ type TxnIntent struct {
 	// If set, the home evaluates no commit of the attempt after this time. Cluster version 4.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,5,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
 	// Cluster version 4.
-	ResultLock    *v1.TxnResultLock `protobuf:"bytes,6,opt,name=result_lock,json=resultLock,proto3" json:"result_lock,omitempty"`
+	ResultLock *v1.TxnResultLock `protobuf:"bytes,6,opt,name=result_lock,json=resultLock,proto3" json:"result_lock,omitempty"`
+	// If the intent has a TTL that counts from the commit: the time from which one would have counted at the prepare. Cluster version 4.
+	TtlBaseMicros int64 `protobuf:"fixed64,7,opt,name=ttl_base_micros,json=ttlBaseMicros,proto3" json:"ttl_base_micros,omitempty"`
+	// No key of the partition was watched at the prepare. Cluster version 4.
+	IsUnwatched   bool `protobuf:"varint,8,opt,name=is_unwatched,json=isUnwatched,proto3" json:"is_unwatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +991,20 @@ func (x *TxnIntent) GetResultLock() *v1.TxnResultLock {
 		return x.ResultLock
 	}
 	return nil
+}
+
+func (x *TxnIntent) GetTtlBaseMicros() int64 {
+	if x != nil {
+		return x.TtlBaseMicros
+	}
+	return 0
+}
+
+func (x *TxnIntent) GetIsUnwatched() bool {
+	if x != nil {
+		return x.IsUnwatched
+	}
+	return false
 }
 
 type TxnLock struct {
@@ -2244,7 +2262,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\fTxnReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\xdd\x02\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xa8\x03\n" +
 	"\tTxnIntent\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
@@ -2253,7 +2271,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x18unanswered_version_count\x18\xc0\x02 \x01(\x04R\x16unansweredVersionCount\x124\n" +
 	"\x16commit_deadline_micros\x18\x05 \x01(\x10R\x14commitDeadlineMicros\x12:\n" +
 	"\vresult_lock\x18\x06 \x01(\v2\x19.splitkv.v1.TxnResultLockR\n" +
-	"resultLock\"\xcd\x02\n" +
+	"resultLock\x12&\n" +
+	"\x0fttl_base_micros\x18\a \x01(\x10R\rttlBaseMicros\x12!\n" +
+	"\fis_unwatched\x18\b \x01(\bR\visUnwatched\"\xcd\x02\n" +
 	"\aTxnLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1e.splitkv.state.v1.TxnLock.ModeR\x04mode\x12\x14\n" +

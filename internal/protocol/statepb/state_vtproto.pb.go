@@ -318,6 +318,8 @@ func (m *TxnIntent) CloneVT() *TxnIntent {
 	r.LogTimeMicros = m.LogTimeMicros
 	r.UnansweredVersionCount = m.UnansweredVersionCount
 	r.CommitDeadlineMicros = m.CommitDeadlineMicros
+	r.TtlBaseMicros = m.TtlBaseMicros
+	r.IsUnwatched = m.IsUnwatched
 	if rhs := m.Attempt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.TxnAttempt }); ok {
 			r.Attempt = vtpb.CloneVT()
@@ -1201,6 +1203,12 @@ func (this *TxnIntent) EqualVT(that *TxnIntent) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ResultLock, that.ResultLock) {
+		return false
+	}
+	if this.TtlBaseMicros != that.TtlBaseMicros {
+		return false
+	}
+	if this.IsUnwatched != that.IsUnwatched {
 		return false
 	}
 	if this.UnansweredVersionCount != that.UnansweredVersionCount {
@@ -2748,6 +2756,22 @@ func (m *TxnIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x14
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.IsUnwatched {
+		i--
+		if m.IsUnwatched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.TtlBaseMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TtlBaseMicros))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.ResultLock != nil {
 		if vtmsg, ok := interface{}(m.ResultLock).(interface {
@@ -4318,6 +4342,12 @@ func (m *TxnIntent) SizeVT() (n int) {
 			l = proto.Size(m.ResultLock)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TtlBaseMicros != 0 {
+		n += 9
+	}
+	if m.IsUnwatched {
+		n += 2
 	}
 	if m.UnansweredVersionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredVersionCount))
@@ -6843,6 +6873,36 @@ func (m *TxnIntent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlBaseMicros", wireType)
+			}
+			m.TtlBaseMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TtlBaseMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnwatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnwatched = bool(v != 0)
 		case 320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredVersionCount", wireType)
@@ -11421,6 +11481,36 @@ func (m *TxnIntent) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlBaseMicros", wireType)
+			}
+			m.TtlBaseMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TtlBaseMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnwatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnwatched = bool(v != 0)
 		case 320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredVersionCount", wireType)

@@ -36,7 +36,7 @@ func (e *Evaluator) checkOrder(write *Write, partitions keys.Range, throughVersi
 		return e.txns.FindPostponingIntents(partitions, e.entry.LogTime).NewFailure()
 	}
 	isPostponing := hasPostponed
-	for intent := range e.txns.IteratePendingWrites(partitions) {
+	for intent := range e.txns.IterateOrderedWrites(partitions) {
 		if intent.Version > throughVersion {
 			continue
 		}
@@ -110,7 +110,7 @@ func (w *PreparedWrite) changesRecords() bool {
 
 // checkReleaseOrder spares a prepare any wait: what committed before its transaction was sent has an earlier intent.
 func (e *Evaluator) checkReleaseOrder(write *Write, released *statepb.TxnIntent) *pb.Failure {
-	if !write.releasesWatched {
+	if !write.isPartitionWatched {
 		return nil
 	}
 	return e.checkOrder(write, keys.GetPartitionRange(released.Locks[0].Key), txntable.GetPrecedingVersion(released))

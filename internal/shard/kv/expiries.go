@@ -69,7 +69,9 @@ func FetchWatched(source RowSource, cached CachedVersions, watched keys.RangeSet
 	for ; writeCount < len(writes) && rowBytes < maxFetchBytes; writeCount++ {
 		write := &writes[writeCount]
 		if release := write.request.GetResolution(); release.GetCommitVersion() != 0 {
-			write.releasesWatched = slices.ContainsFunc(watched, keys.GetPartitionRange(release.Participant.GetKey()).Overlaps)
+			write.isPartitionWatched = slices.ContainsFunc(watched, keys.GetPartitionRange(release.Participant.GetKey()).Overlaps)
+		} else if write.phase.GetKind() == pb.TxnPhase_KIND_PREPARE {
+			write.isPartitionWatched = slices.ContainsFunc(watched, keys.GetPartitionRange(write.getFirstKey()).Overlaps)
 		}
 		if err := write.RangeExpiries.scanIfIncomplete(source); err != nil {
 			return 0, 0, err

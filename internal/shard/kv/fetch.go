@@ -50,8 +50,8 @@ type Write struct {
 	watched []watchedRecord
 	// storedConflict is nil unless prepareConflict has set it.
 	storedConflict *pb.Record
-	// releasesWatched means that the write commits an intent in a watched partition.
-	releasesWatched bool
+	// isPartitionWatched is set for a prepare, or the release of a commit, if any key of its partition is watched.
+	isPartitionWatched bool
 	// copiesValue spares EstimateCopiedBytes the cache misses of a look at the mutations.
 	copiesValue bool
 	// hasOnlyAbsentOperands stands for the operands of a load with a mark, whose range has no row.

@@ -129,6 +129,7 @@ func TestBackupEqualsStateAfterReleases(t *testing.T) {
 			return lines
 		}
 		before := readBackup()
+		s.now = s.now.Add(time.Second) // A release follows its commit.
 		for _, release := range releases {
 			s.executeRequest(&pb.Request{Resolution: release})
 		}

@@ -95,8 +95,7 @@ func newLockedIdempotencyRow(intent *statepb.TxnIntent, commit pb.TxnCommit) (ha
 }
 
 // storeLockedResult takes an intent that has committed. A release cannot be refused, so its prepare has checked the room.
-func (e *Evaluator) storeLockedResult(release *pb.Request, intent *statepb.TxnIntent) {
-	commit := release.Resolution.GetCommit()
+func (e *Evaluator) storeLockedResult(release *pb.Request, intent *statepb.TxnIntent, commit pb.TxnCommit) {
 	if len(intent.ResultLock.GetIdempotencyKey()) > 0 {
 		key, row := newLockedIdempotencyRow(intent, commit)
 		row.version = e.assignVersion()
@@ -119,7 +118,7 @@ func (s *ShardReader) CommitResults(table *txntable.Table, commits map[pb.TxnAtt
 		if len(intent.ResultLock.GetIdempotencyKey()) == 0 || !isCommitted(intent, commit.Version) {
 			continue
 		}
-		if key, row := newLockedIdempotencyRow(intent, commit); commit.Result == nil {
+		if key, row := newLockedIdempotencyRow(intent, boundUnreleasedCommit(intent, commit)); commit.Result == nil {
 			s.MissingResultsExpiry = max(s.MissingResultsExpiry, row.expiry)
 		} else {
 			s.lockedResults = append(s.lockedResults, lockedResult{key.key, row})

@@ -88,7 +88,7 @@ func (s *ShardReader) CommitIntents(commits map[pb.TxnAttemptID]pb.TxnCommit) (e
 func resolveLock(lock txntable.HeldLock, current record, commit pb.TxnCommit, lastVersion *ids.Version) record {
 	current = current.asOf(ids.Timestamp(lock.Intent.LogTimeMicros))
 	if lock.Mode != statepb.TxnLock_MODE_SHARED && isCommitted(lock.Intent, commit.Version) {
-		return commitLock(lock.TxnLock, current, commit, lastVersion)
+		return commitLock(lock.TxnLock, current, boundUnreleasedCommit(lock.Intent, commit), lastVersion)
 	}
 	return current
 }

@@ -8,10 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-func (e *Evaluator) getTTLBase(write *Write) ids.Timestamp {
-	return max(e.ttlBase, write.RequestTime.Add(expiryGrace))
-}
-
 func setRejection(failure *pb.Failure, response *pb.Response) {
 	*response = pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}
 }

@@ -155,13 +155,15 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 		addLock(key.key, statepb.TxnLock_MODE_SHARED, nil, e.getRecord(key, &write.operands[index]).expiry)
 	}
 	intent.ResultLock = write.phase.ResultLock
-	if write.phase.AcceptsCommitDeadline && len(write.watched) > 0 && write.changesRecords() {
+	intent.IsUnwatched = !write.isPartitionWatched && e.clusterVersion.Allows(ids.FeaturePostponedEvents)
+	if write.isPartitionWatched && write.phase.AcceptsCommitDeadline && write.changesRecords() {
 		intent.CommitDeadlineMicros = int64(e.entry.LogTime.Add(txntable.CommitTimeout))
 	}
-	e.logTxnChange(&statepb.TxnChange{Intent: intent})
-	response.CommitDeadlineMicros = intent.CommitDeadlineMicros
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
-	response.IntentBytes, response.CommitTime = uint32(intent.SizeVT()), e.newCommitTime(write)
+	response.CommitDeadlineMicros, response.CommitTime = intent.CommitDeadlineMicros, e.newCommitTime(write, response.Participant.HasTtl)
+	intent.TtlBaseMicros = response.CommitTime.GetTtlBaseMicros()
+	response.IntentBytes = uint32(intent.SizeVT())
+	e.logTxnChange(&statepb.TxnChange{Intent: intent})
 }
 
 // commitStaged writes the home's records, and logs the decision.
@@ -192,7 +194,9 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 	if len(phase.Participants) == 0 { // Shared locks need no decision: a commit releases them as an abort does.
 		return
 	}
-	decision := &statepb.TxnDecision{Attempt: phase.Attempt, CommitVersion: uint64(version), CommitTime: e.newCommitTime(write), Participants: phase.Participants}
+	decision := &statepb.TxnDecision{
+		Attempt: phase.Attempt, CommitVersion: uint64(version), CommitTime: e.newCommitTime(write, phase.HasParticipantTTL()), Participants: phase.Participants,
+	}
 	if phase.HasParticipantResult() {
 		decision.Result = (&pb.TxnResult{Counters: response.Counters, Records: response.Records}).CloneVT()
 	}

@@ -66,7 +66,7 @@ func (e *Evaluator) releaseIntent(write *Write, intent *statepb.TxnIntent) *pb.F
 			return failure
 		}
 		e.notePostponedRelease(intent)
-		operands := write.operands
+		operands, commit := write.operands, boundCommit(intent, release.GetCommit(), e.getLatestTime(write))
 		for _, lock := range intent.Locks {
 			var current record
 			key := hashKey(lock.Key)
@@ -74,11 +74,11 @@ func (e *Evaluator) releaseIntent(write *Write, intent *statepb.TxnIntent) *pb.F
 				current, operands = e.getRecord(key, &operands[0]), operands[1:]
 			}
 			if lock.Mode != statepb.TxnLock_MODE_SHARED {
-				e.putRecord(key, commitLock(lock, current, release.GetCommit(), &e.entry.LastVersion))
+				e.putRecord(key, commitLock(lock, current, commit, &e.entry.LastVersion))
 				hasWritten = true
 			}
 		}
-		e.storeLockedResult(write.request, intent)
+		e.storeLockedResult(write.request, intent, commit)
 	}
 	change := &statepb.TxnChange{Release: txntable.NewReference(intent.Attempt, release.Participant.Key)}
 	if hasWritten { // The commit's version may precede a backup that lacks these writes.

@@ -16,7 +16,7 @@ func TestCommitStoresTTLBaseOfParticipant(t *testing.T) {
 	prepared, attempt := participant.prepareTxn(hold), hold.Phase.Attempt
 	require.True(t, participant.evaluator.txns.HasTTL())
 
-	home.now = home.now.Add(3 * time.Second)
+	home.now, participant.now = home.now.Add(3*time.Second), participant.now.Add(3*time.Second)
 	commit := newIncrement("order", 1)
 	commit.Phase = &pb.TxnPhase{Kind: pb.TxnPhase_KIND_COMMIT, Attempt: attempt, MinVersion: prepared.Version, Participants: []*pb.TxnParticipant{prepared.Participant}}
 	require.True(t, (&pb.Request{Txn: commit}).SummarizeWork().SetsTTL, "the commit must pass the clock gate")

@@ -22,8 +22,9 @@ type waitingRelease struct {
 	intent  *statepb.TxnIntent
 	request *pb.Request
 	// operands has the intent's reserved counters as they were in the entry at index.
-	operands []record
-	index    ids.Index
+	operands    []record
+	index       ids.Index
+	requestTime ids.Timestamp
 }
 
 // addWaitingRelease takes a write that has failed for the order.
@@ -32,6 +33,7 @@ func (e *Evaluator) addWaitingRelease(write *Write, intent *statepb.TxnIntent) {
 		return
 	}
 	added := waitingRelease{intent: intent, request: &pb.Request{Resolution: write.request.Resolution.CloneVT(), Order: write.order.CloneVT()}, index: e.index}
+	added.requestTime = write.RequestTime
 	for index := range write.operands {
 		counter := e.getRecord(hashKey(added.request.Resolution.Participant.CounterKeys[index]), &write.operands[index])
 		counter.value = slices.Clone(counter.value)
@@ -62,7 +64,8 @@ func (e *Evaluator) resumeWaitingReleases(key []byte) {
 		if e.txns.FindIntent(next.intent.Locks[0].Key, next.intent.Attempt.ID()) != next.intent || !e.hasCurrentOperands(next) {
 			continue
 		}
-		write := &Write{PreparedWrite: &PreparedWrite{request: next.request, order: next.request.Order}, operands: next.operands, releasesWatched: true}
+		write := &Write{PreparedWrite: &PreparedWrite{request: next.request, order: next.request.Order}, operands: next.operands, isPartitionWatched: true}
+		write.RequestTime = next.requestTime
 		if e.entry.byteCount >= maxEntryBytes || e.releaseIntent(write, next.intent) != nil {
 			e.waitingReleases[string(partition)] = waiting
 			return

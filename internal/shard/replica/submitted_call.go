@@ -28,6 +28,8 @@ type submittedCall struct {
 	confirmedTime ids.Timestamp
 	// minHybridTime is that of a commit's latest prepare, or of a release's commit, or zero.
 	minHybridTime ids.Timestamp
+	// commitTTLBase is that of a release's commit, or zero.
+	commitTTLBase ids.Timestamp
 	size          int32
 	// cost is zero for a scan, whose cost only the leader can estimate.
 	cost                                         int32
@@ -76,6 +78,7 @@ func (c *submittedCall) describeWrite(work pb.WorkSummary) {
 func (c *submittedCall) describeTxnStep(request *pb.Request) {
 	phase := request.Txn.GetPhase()
 	c.followsCommitTime = request.Kind() == pb.KindResolution || phase != nil && phase.Kind != pb.TxnPhase_KIND_COMMIT
+	c.commitTTLBase = ids.Timestamp(request.Resolution.GetCommitTime().GetTtlBaseMicros())
 	c.minHybridTime = ids.Timestamp(cmp.Or(request.Resolution.GetCommitTime(), phase.GetPrepared().GetCommitTime()).GetHybridTimeMicros())
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxBlockerCount bounds the intents that one request waits for at a time.
-	maxBlockerCount = 64
+	// MaxBlockerCount bounds the intents that one request waits for at a time.
+	MaxBlockerCount = 64
 	// An intent of overdueAge in log time has probably lost its coordinator.
 	overdueAge = 500 * time.Millisecond
 )
@@ -22,10 +22,10 @@ const (
 type Blockers []*statepb.TxnIntent
 
 func (b *Blockers) addIntent(intent *statepb.TxnIntent) (hasRoom bool) {
-	if len(*b) < maxBlockerCount && !slices.Contains(*b, intent) {
+	if len(*b) < MaxBlockerCount && !slices.Contains(*b, intent) {
 		*b = append(*b, intent)
 	}
-	return len(*b) < maxBlockerCount
+	return len(*b) < MaxBlockerCount
 }
 
 // IsSufficient reports whether a request for many partitions need not look for the locks of later ones.

@@ -17,6 +17,18 @@ func (t *Table) IteratePendingWrites(keyRange keys.Range) iter.Seq[*statepb.TxnI
 	}
 }
 
+// IterateOrderedWrites is IteratePendingWrites for the intents whose events a watch can get.
+// One from before its partition's lease is not among them, because a watch of its keys starts only after its release.
+func (t *Table) IterateOrderedWrites(keyRange keys.Range) iter.Seq[*statepb.TxnIntent] {
+	return func(yield func(*statepb.TxnIntent) bool) {
+		for intent := range t.IteratePendingWrites(keyRange) {
+			if !intent.IsUnwatched && !yield(intent) {
+				return
+			}
+		}
+	}
+}
+
 // HasTTL reports whether a lock has a TTL that counts from its commit.
 func (t *Table) HasTTL() (hasTTL bool) {
 	t.VisitLocks(nil, func(lock HeldLock) bool {
@@ -29,7 +41,7 @@ func (t *Table) HasTTL() (hasTTL bool) {
 // GetResolvedTime takes the log time of the table's entry. The log up to there has
 // the events of every write to keyRange that committed before the result, since a commit follows its prepares.
 func (t *Table) GetResolvedTime(keyRange keys.Range, logTime ids.Timestamp) ids.Timestamp {
-	for intent := range t.IteratePendingWrites(keyRange) {
+	for intent := range t.IterateOrderedWrites(keyRange) {
 		logTime = min(logTime, ids.Timestamp(intent.LogTimeMicros))
 	}
 	t.visitPostponed(keyRange, func(list *postponedList) bool {

@@ -99,7 +99,7 @@ func (t *Table) MeasureUnreportedBytes(partition keys.Range) (byteCount int) {
 // FindPostponingIntents returns the intents for which the postponed writes of the partitions that overlap keyRange wait at logTime.
 func (t *Table) FindPostponingIntents(keyRange keys.Range, logTime ids.Timestamp) (blockers Blockers) {
 	t.visitPostponed(keyRange, func(list *postponedList) bool {
-		for intent := range t.IteratePendingWrites(keys.GetPartitionRange(list.partition)) {
+		for intent := range t.IterateOrderedWrites(keys.GetPartitionRange(list.partition)) {
 			if IsSettled(intent, logTime) && !blockers.addIntent(intent) {
 				return false
 			}
