@@ -79,6 +79,15 @@ expect_violation SPLIT_DROPS_DECISIONS 'whole_reads|whole_backups'
 expect_violation SPLIT_DROPS_INTENTS whole_reads
 expect_violation NO_SWEEPER all_reclaimed
 
+verify_model deadline.pml
+expect_violation NO_COMMIT_DEADLINE events_in_order
+expect_violation LATE_ABORT_NOT_LOGGED atomic_commit
+expect_violation NO_READ_WAIT events_in_order
+expect_violation NO_CLOCK_MARGIN events_in_order
+
+verify_model deadline.pml MAX_CLOCK_ERROR=10
+expect_violation COUNTER_PASSES_INTENT exact_values
+
 verify_model hold.pml VOTER_COUNT=5
 verify_model hold.pml
 expect_violation NO_CONFIRMATION no_early_expiry
