@@ -177,7 +177,7 @@ func TestSlowLeaderGetsFewerAndLargerForwards(t *testing.T) {
 
 func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
 	f, _ := newFixtureWithoutCredit(t)
-	write := admission.EncodedWrite{Key: []byte("a"), Generation: 1, RemainingMs: 100}
+	write := admission.EncodedWrite{Key: []byte("a"), Generation: 1, RemainingMs: 100, Size: 50}
 	require.Nil(t, f.ShedWrite(write))
 	for id := range uint64(15) {
 		request := newPut(id, "a")
@@ -186,7 +186,9 @@ func TestOnlyOverloadedFlowShedsUndecodedWrites(t *testing.T) {
 		f.submit(request)
 	}
 	f.Tick()
+	arrivedBytes := f.forwarder.retention.arrivedBytes.Load()
 	require.Equal(t, admission.OverloadedFailure, f.ShedWrite(write))
+	require.Equal(t, arrivedBytes+int64(write.Size), f.forwarder.retention.arrivedBytes.Load(), "the calls of its frame retain it")
 	for name, change := range map[string]func(*admission.EncodedWrite){
 		"another class":      func(w *admission.EncodedWrite) { w.Size = admission.MinLargeWriteBytes },
 		"a write in doubt":   func(w *admission.EncodedWrite) { w.IsInDoubt = true },

@@ -49,6 +49,7 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 				overload.hasShedQueued.Store(true)
 			}
 			overload.shedCount.Add(1)
+			g.forwarder.retention.arrivedBytes.Add(int64(write.Size)) // An admitted call retains its whole frame.
 			return admission.OverloadedFailure
 		}
 	}
