@@ -25,6 +25,8 @@ func (c *call) prepareRepeat() {
 	c.origin = &source
 }
 
+// inDoubtResponder also hides a LockWaiter's responder. A repeat that meets a lock therefore waits as a
+// call of its own, and the waiter never executes its original, which is not in doubt, again.
 type inDoubtResponder struct{ next Responder }
 
 func (r inDoubtResponder) Respond(response *pb.Response) {

@@ -243,6 +243,11 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 	switch {
 	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED && isApplied(response):
 		a.commitParts(participants, response.GetCommit())
+	case a.mayCommitAfterRefusal(response):
+		a.setInDoubt()
+		a.releaseOnceDecided(participants)
+		a.startNextAttempt(response)
+		return
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED:
 		if response.CommitDeadlineMicros != 0 {
 			a.sender.lateCommits.recordCommit(a.startTime, a.sender.Runtime.Elapsed())
@@ -257,23 +262,43 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 	case a.homeIndex != firstIndex && response.Failure.GetConflictValueLost(): // That says nothing about the attempts with other homes.
 		a.restartInFirstPartition(newRejection(admission.ExpiredFailure))
 		return
-	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN && len(a.parts) > 1:
-		// The commit may yet apply, so even shared locks must stay until it has been decided.
-		a.sender.decideUnansweredCommit(a.descriptor, func(decided *pb.Response) {
-			if isApplied(decided) && decided.Version != 0 {
-				a.commitParts(participants, decided.GetCommit())
-			} else if isApplied(decided) {
-				a.abortParts()
-			}
-		})
+	case response.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
+		a.releaseOnceDecided(participants)
 	default: // The result, if it applied, is another attempt's, or needs no decision.
 		a.abortParts()
 	}
 	a.setAnswer(response)
 }
 
+// mayCommitAfterRefusal reports whether the home has refused a commit in doubt because the attempt's deadline is too far ahead.
+// That refusal is not logged and ends with time, so it does not stop an earlier forward of the commit that the gateway has lost.
+func (a *attempt) mayCommitAfterRefusal(response *pb.Response) bool {
+	shardTime := response.Failure.GetShardTimeMicros()
+	return response.TxnState == pb.TxnState_TXN_STATE_ABORTED && response.Outcome == pb.Outcome_OUTCOME_UNKNOWN &&
+		shardTime != 0 && shardTime < a.descriptor.DeadlineMicros
+}
+
+// releaseOnceDecided follows a commit that may yet apply, so even shared locks must stay until it has been decided.
+func (a *attempt) releaseOnceDecided(participants []*pb.TxnParticipant) {
+	if len(a.parts) == 1 {
+		return
+	}
+	a.sender.decideUnansweredCommit(a.descriptor, func(decided *pb.Response) {
+		if isApplied(decided) && decided.Version != 0 {
+			a.commitParts(participants, decided.GetCommit())
+		} else if isApplied(decided) {
+			a.abortParts()
+		}
+	})
+}
+
 func (a *attempt) restartTransaction(aborted *pb.Response) {
-	if a.abortParts(); a.isExpired() {
+	a.abortParts()
+	a.startNextAttempt(aborted)
+}
+
+func (a *attempt) startNextAttempt(aborted *pb.Response) {
+	if a.isExpired() {
 		a.setAnswer(aborted)
 		return
 	}

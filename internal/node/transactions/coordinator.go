@@ -41,6 +41,22 @@ func (t *transaction) setCharge(byteCount int) {
 	t.chargedBytes = byteCount
 }
 
+// setInDoubt makes the later attempts obey the rules of a client's retry: they end with a logged result, or as unknown.
+func (t *transaction) setInDoubt() {
+	if t.txn.WriteId == nil || t.txn.WriteId.InDoubt || t.txn.IsReadOnly() {
+		return
+	}
+	t.txn = t.txn.CloneVT()
+	t.txn.WriteId.InDoubt = true
+	respond := t.respond
+	t.respond = func(response *pb.Response) {
+		if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+			response.Outcome = pb.Outcome_OUTCOME_UNKNOWN
+		}
+		respond(response)
+	}
+}
+
 func (t *transaction) GetDeadline() admission.Deadline { return t.deadline }
 
 func (t *transaction) GetSize() int { return t.byteCount }
