@@ -68,12 +68,23 @@ After the change, no list was short and no value repeated.
 
 The first version stored a release's result as that of a plain write, whose short form for one counter has no records. A retry with only a write ID then lost its gets. The whole simulation passed, since its markers add a second counter. A tester's history checker on real processes found it in its first run; `TestRetryWithWriteIDReturnsFirstResultFromAnyHome` now does. With that fixed, and with no withheld value allowed, two histories under faults, of 115,000 operations, had no violation.
 
+Another model's review found four more, by reading:
+
+| Flaw | Fix | Test, which fails without it |
+|---|---|---|
+| A release stored nothing for a write that its client had acknowledged. The session could then end before that write's deadline, and a delayed attempt with another home apply again | The release extends the session | `TestDelayedAttemptIsRefusedAfterEarlyAcknowledgement` |
+| Decisions with large results could fill the home's table while the first shard was down, and so stop all its transactions | They get half of it | `TestLargeResultsLeaveHomeRoomForOtherTransactions` |
+| The retry of a conflict did not bring the other partition's record, which the first may not have kept, and so ended as *unknown* | A stored result counts as the last failure | `TestRetryReturnsLargeConflictOfAnyPartition` |
+| A capture without room for one result made the whole backup lack idempotency keys | Only that key is rejected | `TestBackupWithoutLockedResultRejectsOnlyItsKey` |
+
 ## Costs
 
 - **Two hot counters in different partitions cannot both be fast** (LOAD-57, open). One of them is locked. Exact values for both need one order for both, which is one log.
 - The first partition's keys are locked for two commits, where the counter was reserved before. A conflict of the counter takes three commits, not two.
 - A checkout with a write ID has a result in two retry tables. The records of its gets are logged in the decision too, also a value that the retry table shares.
-- One node's reply to a capture holds about 1 MiB of results. Beyond that, a shard that needs one counts as lacking its idempotency results.
+- The counter's shard has a session for each client and first shard, which the first shards used to share out. By its limit of 262,144, about 12,000 checkouts a second from as many new sessions, with timeouts of 10 s, would be refused. That was not measured.
+- While the first partition's shard is down, the decisions that were in flight keep their records. If those fill half of the home's table, it refuses checkouts that read over 1 KiB.
+- One node's reply to a capture holds about 1 MiB of results. Beyond that, the restored cluster rejects the retry of such a checkout as `REASON_RESULTS_MISSING`.
 - If the first partition's retry table is half full, an attempt that has read over 1 KiB starts again with that partition as its home, which can check the room. It then locks the counter. [Read rows](bug-hang-85-burst-of-gets-deadlocks.md) have since removed that case.
 
 ## Tests

@@ -19,7 +19,7 @@ import (
 // the captured states existed together, so an intent has committed exactly if some captured shard says so.
 // Each node therefore saves the commits of all shards, and a backup gets whole transactions and no lock.
 
-// maxResultBytes ends the results in one node's reply. A shard that needs a further one lacks idempotency results in the backup.
+// maxResultBytes ends the results in one node's reply. The backup rejects the idempotency key of each further one.
 const maxResultBytes = 1 << 20
 
 // needsResult is true of each decision whose result the release stores under an idempotency key.

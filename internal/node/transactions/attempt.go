@@ -107,9 +107,8 @@ func (a *attempt) receivePrepared(index int, response *pb.Response) {
 		} else {
 			a.prepared[index].Records = a.retainRecords(response.Records...)
 		}
-	case response.TxnState == pb.TxnState_TXN_STATE_RESULT_REFUSED: // The commit of that failure gets the answer.
-		a.failed, a.failedOperationIndex = a.prepared[index], 0
-	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID:
+	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID ||
+		response.TxnState == pb.TxnState_TXN_STATE_RESULT_REFUSED: // The commit of any failure then gets the stored result.
 		a.recordFailure(index, response)
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED && a.failed == nil:
 		a.restartTransaction(response)

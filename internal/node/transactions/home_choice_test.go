@@ -57,3 +57,24 @@ func TestRetryWithWriteIDReturnsFirstResultFromAnyHome(t *testing.T) {
 		}
 	})
 }
+
+// The values exceed what the first partition keeps of conflicts, so each retry must bring its own.
+func TestRetryReturnsLargeConflictOfAnyPartition(t *testing.T) {
+	for _, partition := range []string{"order#", "seat#", "tickets#"} {
+		n, txn := newTestNode(t), newBoundedIncrements("order#1", "tickets#sold")
+		txn.Mutations[0] = &pb.Mutation{Kind: pb.Mutation_KIND_DELETE, Key: txn.Mutations[0].Key}
+		deadline := n.scheduler.Now().Add(time.Minute)
+		for _, isRetry := range []bool{false, true} {
+			for index := range 4 {
+				key := fmt.Append(nil, partition, "large", index)
+				if !isRetry {
+					n.runTxn(&pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: key, Value: make([]byte, pb.MaxValueBytes)}}})
+				}
+				txn.Conditions = []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: key}}
+				txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: uint64(index + 1), DeadlineMicros: int64(deadline), InDoubt: isRetry}
+				response := n.runTxn(txn)
+				require.Equal(t, pb.MaxValueBytes, len(response.Current.GetValue()), "%s: %v", key, response.Failure)
+			}
+		}
+	}
+}

@@ -19,6 +19,12 @@ import (
 
 var resultExists = &pb.Failure{Reason: pb.Failure_REASON_OVERLOADED, Transient: true, Message: "the result of an earlier attempt has just expired"}
 
+// uncapturedResult stands in a backup for a result that the capture had no room for. Its encoding must not change.
+var uncapturedResult = newResult(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{
+	Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(pb.IdempotencyWindow.Milliseconds()),
+	Message: "the transaction with this idempotency key applied, but the restored backup lacks its result",
+}})
+
 // getResultWrite returns write, or for a prepare with a result lock, a copy that has the caller's write ID.
 func getResultWrite(write *Write) *Write {
 	id := write.phase.GetResultLock().GetWriteId()
@@ -104,25 +110,30 @@ func (e *Evaluator) storeLockedResult(release *pb.Request, intent *statepb.TxnIn
 	if id := intent.ResultLock.GetWriteId(); id != nil {
 		write := &Write{PreparedWrite: &PreparedWrite{id: newWriteID(id), request: release}}
 		write.readRow = newReadRow(intent.Locks[0].Key, &write.id)
-		if stored, isAcknowledged := e.retries.find(&write.id); stored == nil && !isAcknowledged && write.id.deadline >= e.entry.LogTime {
+		switch _, isAcknowledged := e.retries.find(&write.id); {
+		case write.id.deadline < e.entry.LogTime:
+		case isAcknowledged: // The session's watermark must refuse the write's delayed attempts until its deadline.
+			deadline := storedResult{deadline: write.id.deadline}
+			e.retries.add(write.id.client, 0, deadline)
+			e.entry.addResult(write.id.client, 0, deadline)
+		default:
 			e.storeRetryResult(write, newCommittedResponse(commit))
 		}
 	}
 }
 
 // CommitResults makes ScanIdempotencyResults include the results that the intents of table lock, if commits has their attempts.
-// A commit without its result counts as in LacksIdempotencyResults.
 func (s *ShardReader) CommitResults(table *txntable.Table, commits map[pb.TxnAttemptID]pb.TxnCommit) {
 	for intent := range table.Intents {
 		commit := commits[intent.Attempt.ID()]
 		if len(intent.ResultLock.GetIdempotencyKey()) == 0 || !isCommitted(intent, commit.Version) {
 			continue
 		}
-		if key, row := newLockedIdempotencyRow(intent, boundUnreleasedCommit(intent, commit)); commit.Result == nil {
-			s.MissingResultsExpiry = max(s.MissingResultsExpiry, row.expiry)
-		} else {
-			s.lockedResults = append(s.lockedResults, lockedResult{key.key, row})
+		key, row := newLockedIdempotencyRow(intent, boundUnreleasedCommit(intent, commit))
+		if commit.Result == nil {
+			row.value = uncapturedResult.appendTo(slices.Clip(intent.ResultLock.Fingerprint))
 		}
+		s.lockedResults = append(s.lockedResults, lockedResult{key.key, row})
 	}
 	slices.SortFunc(s.lockedResults, func(a, b lockedResult) int { return bytes.Compare(a.storeKey, b.storeKey) })
 }

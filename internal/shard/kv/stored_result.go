@@ -34,6 +34,9 @@ func isIdempotencyRowValid(value []byte) bool {
 	if err != nil || len(value) > maxIdempotencyRowBytes {
 		return false
 	}
+	if bytes.Equal(stored.detail, uncapturedResult.detail) {
+		return true
+	}
 	fieldCount := 0
 	for field := range rpc.ListFields(stored.detail) {
 		if fieldCount++; fieldCount > maxFieldCount || !storedResultFields[field.Number] {

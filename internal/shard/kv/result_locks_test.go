@@ -1,0 +1,71 @@
+package kv
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func (s *testShard) prepareWithResultLock(lock *pb.TxnResultLock) (*pb.TxnAttempt, *pb.Response) {
+	txn, attempt := newIncrement("order", 1), &pb.TxnAttempt{IdLow: uint64(len(s.log)), Home: []byte("tickets"), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))}
+	txn.Phase = &pb.TxnPhase{Kind: pb.TxnPhase_KIND_PREPARE, Attempt: attempt, ResultLock: lock}
+	return attempt, s.execute(txn)
+}
+
+// The client's next write has a shorter deadline, and acknowledges the first before its release.
+func TestDelayedAttemptIsRefusedAfterEarlyAcknowledgement(t *testing.T) {
+	s := newTestShard(t)
+	lock := &pb.TxnResultLock{WriteId: &pb.WriteID{ClientLow: 1, Sequence: 1, Watermark: 1, DeadlineMicros: int64(s.now.Add(time.Minute))}}
+	attempt, prepared := s.prepareWithResultLock(lock)
+	next := newIncrement("other", 1)
+	next.WriteId = &pb.WriteID{ClientLow: 1, Sequence: 2, Watermark: 2, DeadlineMicros: int64(s.now.Add(time.Second))}
+	require.Nil(t, s.execute(next).Failure)
+	s.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, pb.TxnCommit{Version: prepared.Version})})
+	s.now = s.now.Add(30 * time.Second)
+	for range 2 {
+		_, delayed := s.prepareWithResultLock(lock)
+		require.Equal(t, pb.TxnState_TXN_STATE_RESULT_REFUSED, delayed.TxnState)
+		s.changeLeader()
+	}
+}
+
+// No decision is forgotten, as while the shard of the first partitions is down.
+func TestLargeResultsLeaveHomeRoomForOtherTransactions(t *testing.T) {
+	s := newTestShard(t)
+	commitWithRecord := func(valueBytes int) *pb.Response {
+		txn := newIncrement("tickets", 1)
+		txn.Phase = &pb.TxnPhase{
+			Kind: pb.TxnPhase_KIND_COMMIT, Attempt: &pb.TxnAttempt{IdLow: uint64(len(s.log)), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))},
+			Participants: []*pb.TxnParticipant{{Key: fmt.Append(nil, "order", len(s.log)), StoresResult: true}}, RecordIndexes: []uint32{0},
+			Prepared: &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Key: []byte("event"), Value: make([]byte, valueBytes)}}},
+		}
+		return s.execute(txn)
+	}
+	for commitWithRecord(pb.MaxValueBytes).Failure == nil {
+	}
+	require.Nil(t, commitWithRecord(500).Failure)
+	require.Nil(t, s.prepareTxn(newIncrement("seat", 1)).Failure)
+}
+
+func TestBackupWithoutLockedResultRejectsOnlyItsKey(t *testing.T) {
+	s, txn := newTestShard(t), newIncrement("order", 1)
+	txn.IdempotencyKey = []byte("cart")
+	attempt, prepared := s.prepareWithResultLock(&pb.TxnResultLock{IdempotencyKey: txn.IdempotencyKey, Fingerprint: txn.ComputeFingerprint()})
+	reader, load := ShardReader{Shard: &pb.Shard{}, Reader: *s.newLockingReader()}, &pb.LoadRequest{}
+	require.NoError(t, reader.CommitIntents(map[pb.TxnAttemptID]pb.TxnCommit{attempt.ID(): {Version: prepared.Version, Time: prepared.CommitTime}}))
+	require.False(t, reader.LacksIdempotencyResults())
+	require.NoError(t, reader.ScanIdempotencyResults(nil, func(result *pb.IdempotencyResult) bool {
+		load.IdempotencyResults = append(load.IdempotencyResults, result)
+		return true
+	}))
+
+	restored := newTestShard(t)
+	require.Nil(t, restored.executeRequest(&pb.Request{Load: load}).Failure)
+	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, restored.execute(txn).Failure.GetReason())
+	txn.IdempotencyKey = []byte("other")
+	require.Nil(t, restored.execute(txn).Failure)
+}
