@@ -45,7 +45,8 @@ func TestLargeResultsLeaveHomeRoomForOtherTransactions(t *testing.T) {
 		}
 		return s.execute(txn)
 	}
-	for commitWithRecord(pb.MaxValueBytes).Failure == nil {
+	for range maxTxnTableBytes/pb.MaxValueBytes + 1 {
+		commitWithRecord(pb.MaxValueBytes)
 	}
 	require.Nil(t, commitWithRecord(500).Failure)
 	require.Nil(t, s.prepareTxn(newIncrement("seat", 1)).Failure)
