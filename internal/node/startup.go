@@ -110,7 +110,8 @@ func (n *Node) Start() (err error) {
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
-		VerifyFile: shared.Engine.VerifyFile, HasSpareSpace: n.replicas.hasSpareSpace, Send: n.sendSnapshotMessage,
+		MemoryBytes: options.Budget.SnapshotBytes,
+		VerifyFile:  shared.Engine.VerifyFile, HasSpareSpace: n.replicas.hasSpareSpace, Send: n.sendSnapshotMessage,
 	})
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing, Pacer: options.Pacer, Cork: options.Cork,

@@ -120,14 +120,15 @@ func (f *FileStream) releaseTables() {
 func (f *FileStream) GetIndex() ids.Index { return f.record.mark.Index }
 
 // PrepareFiles does a short part of the work, and returns the files that are ready for
-// ReadContent. It blocks on I/O, and must not be called after isLast or an error.
-func (f *FileStream) PrepareFiles() (files []StreamedFile, isLast bool, err error) {
-	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes))
+// ReadContent. A table of rewritten rows stays in memory until it is read, and ends at about maxTableBytes.
+// PrepareFiles blocks on I/O, and must not be called after isLast or an error.
+func (f *FileStream) PrepareFiles(maxTableBytes int) (files []StreamedFile, isLast bool, err error) {
+	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes, int64(maxTableBytes)))
 	if f.rows == nil {
 		if f.tables != nil && !f.isCopyFaster() {
 			f.releaseTables()
 		}
-		if f.rows, err = newRowRewriter(f.snapshot, targetBytes, f.tables != nil); err != nil {
+		if f.rows, err = newRowRewriter(f.snapshot, f.tables != nil); err != nil {
 			return nil, false, err
 		}
 	}
@@ -136,7 +137,7 @@ func (f *FileStream) PrepareFiles() (files []StreamedFile, isLast bool, err erro
 	if f.tables != nil && f.tables.GetRemainingCount() > 0 {
 		name, content, err = f.tables.CopyNext()
 	} else {
-		name, content, isLast, err = f.rows.writeStep(&f.buffers)
+		name, content, isLast, err = f.rows.writeStep(targetBytes, &f.buffers)
 	}
 	if name != "" {
 		f.addFile(name, content)

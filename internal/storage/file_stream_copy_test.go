@@ -210,7 +210,7 @@ func TestConcurrentStreamsCopyTablesWithoutHoldingThem(t *testing.T) {
 		stream := n.openStream(store)
 		defer stream.Close()
 		for isLast, err := false, error(nil); !isLast; {
-			_, isLast, err = stream.PrepareFiles()
+			_, isLast, err = stream.PrepareFiles(32 << 20)
 			require.NoError(t, err)
 		}
 	}

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"sync/atomic"
@@ -26,7 +27,7 @@ func writeStreamFiles(fs vfs.FS, stream *storage.FileStream, directory string) (
 	err = fs.MkdirAll(directory, 0o700)
 	for isLast := false; !isLast && err == nil; {
 		var files []storage.StreamedFile
-		files, isLast, err = stream.PrepareFiles()
+		files, isLast, err = stream.PrepareFiles(math.MaxInt)
 		for _, file := range files {
 			data := make([]byte, file.ByteCount)
 			for part := range slices.Chunk(data, 10_000) {
@@ -132,7 +133,7 @@ func TestFileStreamMatchesItsEstimateAfterContentionEnds(t *testing.T) {
 			streamedBytes := 0
 			for isLast := false; !isLast; {
 				var files []storage.StreamedFile
-				files, isLast, err = stream.PrepareFiles()
+				files, isLast, err = stream.PrepareFiles(math.MaxInt)
 				require.NoError(t, err)
 				for _, file := range files {
 					streamedBytes += file.ByteCount
@@ -141,4 +142,35 @@ func TestFileStreamMatchesItsEstimateAfterContentionEnds(t *testing.T) {
 			require.InEpsilon(t, store.EstimateLiveBytes(), streamedBytes, 1.0/8)
 		})
 	}
+}
+
+func TestRewrittenTablesFollowTheirLimit(t *testing.T) {
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
+	defer engine.Close()
+	store, err := engine.Create(storeDirectory, storage.Mark{}, nil, nil)
+	require.NoError(t, err)
+	defer storagetest.WaitForCallback(store.Close)
+	const rowCount, valueBytes = 8 << 10, 1 << 10
+	var rows []byte
+	for row := range rowCount {
+		rows = storage.AppendEffect(rows, fmt.Appendf(nil, "d%05d", row), make([]byte, valueBytes), nil)
+	}
+	flushEffects(t, store, rows, 1)
+
+	stream, err := store.StreamFiles(nil, false)
+	require.NoError(t, err)
+	defer stream.Close()
+	streamedBytes := 0
+	for isLast, maxTableBytes := false, 2<<20; !isLast; {
+		var files []storage.StreamedFile
+		files, isLast, err = stream.PrepareFiles(maxTableBytes)
+		require.NoError(t, err)
+		for _, file := range files {
+			require.Less(t, file.ByteCount, maxTableBytes*4/3)
+			streamedBytes, maxTableBytes = streamedBytes+file.ByteCount, 512<<10
+		}
+	}
+	require.Greater(t, streamedBytes, rowCount*valueBytes)
 }

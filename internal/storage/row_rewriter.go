@@ -17,9 +17,9 @@ const rewriteStepBytes = 1 << 20
 // rowRewriter writes the rows of a Snapshot, in short steps, as disjoint tables in memory that OpenExport ingests.
 type rowRewriter struct {
 	snapshot *Snapshot
-	// A table ends once it has targetBytes, and needs about bufferBytes.
-	targetBytes, bufferBytes int
-	mustCompress             bool
+	// totalBytes is about the size of all the tables, and bufferBytes that of the buffer for one.
+	totalBytes, bufferBytes int
+	mustCompress            bool
 	// bounds are the keys ahead, in order, at which a table must end.
 	bounds [][]byte
 	// deletions is empty unless the tables go on top of the source's files.
@@ -33,33 +33,36 @@ type rowRewriter struct {
 }
 
 // newRowRewriter blocks on I/O. With isFlush, it writes what a flush would: the rows and deletions of the memory tables.
-func newRowRewriter(snapshot *Snapshot, targetBytes int, isFlush bool) (_ *rowRewriter, err error) {
+func newRowRewriter(snapshot *Snapshot, isFlush bool) (_ *rowRewriter, err error) {
 	store := snapshot.files.store
-	w := &rowRewriter{snapshot: snapshot, targetBytes: targetBytes, nextKey: tablefile.RowSpan.Start}
-	totalBytes := store.DiskBytes()
+	w := &rowRewriter{snapshot: snapshot, totalBytes: int(store.DiskBytes()), nextKey: tablefile.RowSpan.Start}
 	if isFlush {
 		snapshot.skipsFiles, snapshot.VisitsDeletions = true, true
 		w.bounds, err = store.db.ListFlushBounds()
-		totalBytes = store.MemoryBytes()
+		w.totalBytes = int(store.MemoryBytes())
 		w.deletions = snapshot.newSpanCursor()
 	} else {
 		// The receiver plans its disk space by the size of the source's files.
 		w.mustCompress = snapshot.files.MayHaveCompressedTables()
 	}
-	w.bufferBytes = min(int(totalBytes), targetBytes+rewriteStepBytes)
 	return w, err
 }
 
-// writeStep returns a name if the step completed a file.
-func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fileContent, isLast bool, err error) {
-	stepBytes := 0
+// writeStep returns a name if the step completed a file. A table ends once it has targetBytes.
+func (w *rowRewriter) writeStep(targetBytes int, buffers *streamBuffers) (name string, content fileContent, isLast bool, err error) {
+	stepBytes, maxStepBytes := 0, min(rewriteStepBytes, targetBytes/4)
+	bufferBytes := min(w.totalBytes, targetBytes+maxStepBytes)
+	if bufferBytes < w.bufferBytes {
+		buffers.idle = nil // They would keep the memory that the stream has lost.
+	}
+	w.bufferBytes = bufferBytes
 	var writeErr error
 	isLast = true
 	err = w.snapshot.Scan(keys.Span{Start: w.nextKey, End: tablefile.RowSpan.End}, func(key, value []byte) bool {
 		if w.table == nil {
 			w.startTable(w.deletions.GetLowestKey(key), buffers.take(w.bufferBytes))
 		}
-		if stepBytes >= rewriteStepBytes || bytes.Compare(key, w.tableEnd) >= 0 {
+		if stepBytes >= maxStepBytes || bytes.Compare(key, w.tableEnd) >= 0 {
 			w.nextKey, isLast = bytes.Clone(key), false
 			return false
 		}
@@ -74,7 +77,7 @@ func (w *rowRewriter) writeStep(buffers *streamBuffers) (name string, content fi
 			w.startTable(w.deletions.GetLowestKey(nil), buffers.take(w.bufferBytes))
 		}
 	}
-	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || w.table.GetByteCount() >= int64(w.targetBytes)) {
+	if w.table != nil && (isLast || bytes.Compare(w.nextKey, w.tableEnd) >= 0 || w.table.GetByteCount() >= int64(targetBytes)) {
 		end := slices.MinFunc([][]byte{w.nextKey, w.tableEnd}, bytes.Compare)
 		err = errors.Join(w.deletions.TakeAll(end, w.table.DeleteRange), w.table.Finish())
 		data := w.content.Bytes()

@@ -23,7 +23,7 @@ func (b *streamBuffers) take(byteCount int) []byte {
 }
 
 func (b *streamBuffers) takeIdle(byteCount int) (buffer []byte) {
-	if index := slices.IndexFunc(b.idle, func(idle []byte) bool { return byteCount <= cap(idle) && cap(idle) <= 4*byteCount }); index >= 0 {
+	if index := slices.IndexFunc(b.idle, func(idle []byte) bool { return byteCount <= cap(idle) && cap(idle) <= 2*byteCount }); index >= 0 {
 		buffer = b.idle[index]
 		b.idle = slices.Delete(b.idle, index, index+1)
 	}

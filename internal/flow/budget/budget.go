@@ -5,8 +5,8 @@
 // memory tables take theirs as a size. Connections and queues come and go, so each
 // has an Account in a Pool, which keeps part of the share free for the others.
 //
-// No share covers about 0.25 MiB for each replica, 0.5 MiB more for each busy leader, up to
-// 70 MiB for each snapshot that the node sends, or up to 11% for reads of large partitions.
+// No share covers about 0.25 MiB for each replica, 0.5 MiB more for each busy leader,
+// or up to 11% for reads of large partitions.
 package budget
 
 import (
@@ -40,8 +40,8 @@ type Limits struct {
 	CacheBytes, TableIndexBytes int64
 }
 
-// Budget holds the shares of one node. Together they take 92% of its memory,
-// and are seldom all full. What they leave is for splits, snapshots and garbage.
+// Budget holds the shares of one node. Together they take all of its memory,
+// and are seldom all full. What they leave is for splits and garbage.
 type Budget struct {
 	Limits Limits
 
@@ -52,6 +52,8 @@ type Budget struct {
 	LogCacheBytes, UnsyncedLogBytes int64
 	// LogIndexBytes bounds the locations of the entries that are kept on disk.
 	LogIndexBytes int64
+	// SnapshotBytes bounds the chunks and the rewritten rows of the snapshots that the node sends.
+	SnapshotBytes int64
 
 	// Requests covers a client's requests from their first byte to their responses,
 	// and Responses covers those until they are sent.
@@ -96,6 +98,7 @@ func New(limits Limits) *Budget {
 		LogCacheBytes:     getShare(3, 64<<20),
 		UnsyncedLogBytes:  getShare(4, 256<<20),
 		LogIndexBytes:     getShare(4, 4<<30),
+		SnapshotBytes:     getShare(8, 2<<30),
 		Requests:          NewPool(getShare(12, 1<<30)),
 		Responses:         NewPool(getShare(7, 512<<20)).addOverdraft(),
 		Streams:           NewPool(getShare(5, 1<<30)),

@@ -3149,6 +3149,8 @@ type SnapshotMessage struct {
 	PullCount uint64 `protobuf:"varint,93,opt,name=pull_count,json=pullCount,proto3" json:"pull_count,omitempty"`
 	// Set with pull: the receiver needs no chunk below this index.
 	WrittenCount uint64 `protobuf:"varint,94,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
+	// Set with offer: the sender has memory for this many pulled chunks that are not written. Zero sets no limit.
+	MaxWindowChunks uint64 `protobuf:"varint,95,opt,name=max_window_chunks,json=maxWindowChunks,proto3" json:"max_window_chunks,omitempty"`
 	// Set with accept: for how long in all the receiver has had nothing to do but wait for the sender.
 	SenderWaitMicros int64 `protobuf:"varint,310,opt,name=sender_wait_micros,json=senderWaitMicros,proto3" json:"sender_wait_micros,omitempty"`
 	// Set with offer: the shard commits nothing until the snapshot is installed, so it counts as urgent.
@@ -3267,6 +3269,13 @@ func (x *SnapshotMessage) GetPullCount() uint64 {
 func (x *SnapshotMessage) GetWrittenCount() uint64 {
 	if x != nil {
 		return x.WrittenCount
+	}
+	return 0
+}
+
+func (x *SnapshotMessage) GetMaxWindowChunks() uint64 {
+	if x != nil {
+		return x.MaxWindowChunks
 	}
 	return 0
 }
@@ -4207,7 +4216,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
 	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
-	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xec\x04\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\x98\x05\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -4222,7 +4231,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12accepts_pull_count\x18\\ \x01(\bR\x10acceptsPullCount\x12\x1d\n" +
 	"\n" +
 	"pull_count\x18] \x01(\x04R\tpullCount\x12#\n" +
-	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\x12-\n" +
+	"\rwritten_count\x18^ \x01(\x04R\fwrittenCount\x12*\n" +
+	"\x11max_window_chunks\x18_ \x01(\x04R\x0fmaxWindowChunks\x12-\n" +
 	"\x12sender_wait_micros\x18\xb6\x02 \x01(\x03R\x10senderWaitMicros\x12&\n" +
 	"\x0eblocks_commits\x18\xb8\x02 \x01(\bR\rblocksCommitsJ\x06\b\xb7\x02\x10\xb8\x02\"\x9e\x03\n" +
 	"\rSnapshotOffer\x12'\n" +

@@ -976,6 +976,7 @@ func (m *SnapshotMessage) CloneVT() *SnapshotMessage {
 	r.AcceptsPullCount = m.AcceptsPullCount
 	r.PullCount = m.PullCount
 	r.WrittenCount = m.WrittenCount
+	r.MaxWindowChunks = m.MaxWindowChunks
 	r.SenderWaitMicros = m.SenderWaitMicros
 	r.BlocksCommits = m.BlocksCommits
 	if len(m.unknownFields) > 0 {
@@ -2697,6 +2698,9 @@ func (this *SnapshotMessage) EqualVT(that *SnapshotMessage) bool {
 		return false
 	}
 	if this.WrittenCount != that.WrittenCount {
+		return false
+	}
+	if this.MaxWindowChunks != that.MaxWindowChunks {
 		return false
 	}
 	if this.SenderWaitMicros != that.SenderWaitMicros {
@@ -5927,6 +5931,13 @@ func (m *SnapshotMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.MaxWindowChunks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWindowChunks))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.WrittenCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenCount))
 		i--
@@ -7831,6 +7842,9 @@ func (m *SnapshotMessage) SizeVT() (n int) {
 	}
 	if m.WrittenCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenCount))
+	}
+	if m.MaxWindowChunks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxWindowChunks))
 	}
 	if m.SenderWaitMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SenderWaitMicros))
@@ -14903,6 +14917,25 @@ func (m *SnapshotMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWindowChunks", wireType)
+			}
+			m.MaxWindowChunks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWindowChunks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23178,6 +23211,25 @@ func (m *SnapshotMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWindowChunks", wireType)
+			}
+			m.MaxWindowChunks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWindowChunks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"math/bits"
 	"sync"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -12,7 +13,6 @@ import (
 const (
 	// batchChunks share a read from the disk, and a pull.
 	batchChunks = 16
-	batchBytes  = batchChunks * chunkBytes
 	// readAlignment allows a read to bypass the page cache.
 	readAlignment = 4 << 10
 	// Less than minPooledBytes are allocated, so that a small store costs little memory.
@@ -20,7 +20,8 @@ const (
 )
 
 var (
-	batchBuffers = sync.Pool{New: func() any { return new([batchBytes]byte) }}
+	// batchBuffers[index] holds each *[]byte of chunkBytes<<index, up to batchChunks.
+	batchBuffers [5]sync.Pool
 	chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 )
 
@@ -30,7 +31,7 @@ type chunkBatch struct {
 	// partSizes has the batch's bytes of each of its files.
 	partSizes []int
 	chunks    []*peerpb.SnapshotChunk
-	pooled    *[batchBytes]byte
+	pooled    *[]byte
 	// isRepeated means that a chunk was sent twice, so the network may hold it after the receiver has written it.
 	isRepeated bool
 }
@@ -48,9 +49,14 @@ func (b *chunkBatch) allocateBuffer() []byte {
 	if byteCount < minPooledBytes {
 		return make([]byte, byteCount)
 	}
-	b.pooled = batchBuffers.Get().(*[batchBytes]byte)
-	return b.pooled[:]
+	index := getPoolIndex(byteCount)
+	if b.pooled, _ = batchBuffers[index].Get().(*[]byte); b.pooled == nil {
+		b.pooled = new(make([]byte, chunkBytes<<index))
+	}
+	return *b.pooled
 }
+
+func getPoolIndex(byteCount int) int { return bits.Len64(countChunks(uint64(byteCount)) - 1) }
 
 func (b *chunkBatch) readChunks(stream Stream) error {
 	buffer := b.allocateBuffer()
@@ -72,7 +78,7 @@ func (b *chunkBatch) getEndIndex() uint64 { return b.firstIndex + uint64(len(b.c
 // release requires that the receiver has written the chunks.
 func (b *chunkBatch) release() {
 	if b.pooled != nil && !b.isRepeated {
-		batchBuffers.Put(b.pooled)
+		batchBuffers[getPoolIndex(len(*b.pooled))].Put(b.pooled)
 	}
 }
 

@@ -17,10 +17,12 @@
 package snapshot
 
 import (
+	"cmp"
 	"errors"
 	"hash/crc32"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -66,7 +68,9 @@ type Options struct {
 	Layout  catalog.Layout
 	// BytesPerSecond caps each incoming transfer. Below that, the requests at both ends set the rate.
 	BytesPerSecond int64
-	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
+	// MemoryBytes is shared by the outgoing streams. Zero sets no limit.
+	MemoryBytes int64
+	Send        func(to ids.NodeID, message *peerpb.SnapshotMessage)
 	// VerifyFile keeps a receiver from installing a damaged table.
 	VerifyFile func(path string, spans []keys.Span) error
 	// CheckOffer returns why the node refuses a snapshot. It sees the offer
@@ -83,6 +87,7 @@ type Options struct {
 type Manager struct {
 	options Options
 	steps   stepQueue
+	memory  streamMemory
 	delays  delayMonitor
 
 	mu        sync.Mutex
@@ -97,14 +102,14 @@ type Manager struct {
 func NewManager(options Options) *Manager {
 	return &Manager{
 		options: options, steps: stepQueue{runtime: options.Runtime, yielder: options.Runtime.NewYielder()},
-		transfers: make(map[uint64]*Transfer),
+		memory: streamMemory{limitBytes: cmp.Or(options.MemoryBytes, math.MaxInt32)}, transfers: make(map[uint64]*Transfer),
 	}
 }
 
 // Stream is the store that one transfer sends; see storage.FileStream.
 type Stream interface {
 	GetIndex() ids.Index
-	PrepareFiles() (files []storage.StreamedFile, isLast bool, err error)
+	PrepareFiles(maxTableBytes int) (files []storage.StreamedFile, isLast bool, err error)
 	ReadContent(buffer []byte) error
 	Close()
 }

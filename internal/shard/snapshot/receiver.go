@@ -45,6 +45,8 @@ type receiver struct {
 	pacer        pacer
 	senderPace   peerpb.SnapshotPace
 	waits        waitMeter
+	// senderWindowChunks is the offer's max_window_chunks.
+	senderWindowChunks uint64
 	// intervalBytes were pulled since the last tick.
 	intervalBytes uint64
 	// intervalStart is nextWrite at the last tick, and lastIntervalChunks were written in the interval before.
@@ -123,6 +125,7 @@ func (r *receiver) recordArrival(index uint64) {
 
 func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 	if message.Offer != nil {
+		r.senderWindowChunks = message.MaxWindowChunks
 		r.senderPace, r.senderAcceptsPullCount = message.Pace, message.AcceptsPullCount
 		r.blocksCommits.Store(message.BlocksCommits)
 	}
@@ -201,6 +204,9 @@ func (r *receiver) getWindow() (windowChunks, pullChunks uint64) {
 		initialChunks = minWindowChunks
 	}
 	windowChunks = min(initialChunks+recentChunks, max(maxWindowChunks/uint64(r.manager.GetIncomingCount()), minWindowChunks))
+	if r.senderWindowChunks > 0 {
+		windowChunks = min(windowChunks, r.senderWindowChunks)
+	}
 	burstChunks := uint64(float64(r.getRate())*burstDuration.Seconds()) / chunkBytes
 	return windowChunks, max(min(windowChunks/pullsPerWindow, burstChunks, batchChunks), 1)
 }

@@ -13,7 +13,9 @@ type sender struct {
 	openStream Source
 	done       func(error)
 
-	isAccepted bool
+	// share is nil until the receiver has accepted, and limits until the stream has opened.
+	share  *memoryShare
+	limits *streamLimits
 	// reader is nil before the stream has opened, and once all of it has been read.
 	reader *streamReader
 	// The receiver has written the chunks below writtenCount, and requested those below pulledCount.
@@ -26,7 +28,11 @@ type sender struct {
 // repeat also tells a receiver that is paced or installing that the sender is alive.
 func (s *sender) repeat() {
 	delays := &s.manager.delays
-	s.send(&peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), AcceptsPullCount: true, BlocksCommits: s.blocksCommits.Load()})
+	message := &peerpb.SnapshotMessage{Offer: s.offer, Pace: delays.getPace(), AcceptsPullCount: true, BlocksCommits: s.blocksCommits.Load()}
+	if s.limits != nil {
+		message.MaxWindowChunks = s.limits.windowChunks
+	}
+	s.send(message)
 }
 
 func (*sender) recordTask(time.Duration) {}
@@ -34,8 +40,10 @@ func (*sender) recordTask(time.Duration) {}
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	s.senderWait.Store(max(s.senderWait.Load(), message.SenderWaitMicros*int64(time.Microsecond)))
 	switch pull := message.Pull; {
-	case message.Accept && !s.isAccepted:
-		s.isAccepted = true
+	case message.Accept && s.share == nil:
+		if s.share = s.manager.memory.openShare(max(s.offer.EstimatedBytes, s.offer.TableBytes)); s.share == nil {
+			return errSenderBusy
+		}
 		s.startStream(message.AcceptsTables)
 	case pull != nil && pull.Index < s.getChunkCount():
 		end, writtenCount := pull.Index+min(message.PullCount, s.getChunkCount()-pull.Index), message.WrittenCount
@@ -81,7 +89,11 @@ func (s *sender) startStream(mayCopyTables bool) {
 // continueStream serves the pulls, and lets the reader work until it is far enough ahead of them.
 func (s *sender) continueStream() {
 	reader := s.reader
+	if limits := s.share.updateLimits(s.getChunkCount(), s.writtenCount); limits != nil {
+		s.limits = limits
+	}
 	if reader != nil {
+		reader.limits.Store(s.limits)
 		reader.writtenCount.Store(s.writtenCount)
 		reader.pulledCount.Store(s.pulledCount)
 	}
@@ -162,6 +174,8 @@ func (s *sender) cleanUp(result error) {
 	if result == nil {
 		s.releaseChunks(s.sentCount)
 	}
-	s.batches = nil
+	if s.batches = nil; s.share != nil {
+		s.share.close()
+	}
 	s.done(result)
 }

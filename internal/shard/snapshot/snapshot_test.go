@@ -109,7 +109,7 @@ func (s *fakeStream) ReadContent(buffer []byte) error {
 	return errors.Join(err, s.readErr)
 }
 
-func (s *fakeStream) PrepareFiles() (completed []storage.StreamedFile, isLast bool, err error) {
+func (s *fakeStream) PrepareFiles(int) (completed []storage.StreamedFile, isLast bool, err error) {
 	if s.stepCount++; s.stepCount%2 == 0 {
 		s.unread.Write(files[s.names[0]])
 		completed, s.names = []storage.StreamedFile{{Name: s.names[0], ByteCount: len(files[s.names[0]])}}, s.names[1:]

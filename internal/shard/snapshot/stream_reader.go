@@ -15,6 +15,7 @@ type streamReader struct {
 	addBatch func(*chunkBatch)
 	// The receiver has written the chunks below writtenCount, and requested those below pulledCount. Any task may raise them.
 	writtenCount, pulledCount atomic.Uint64
+	limits                    atomic.Pointer[streamLimits]
 
 	// The rest belongs to the running step, if there is one.
 	hasAllFiles bool
@@ -24,11 +25,14 @@ type streamReader struct {
 }
 
 // findStep returns nil unless there is work. It serves the pulls, and then keeps the largest window prepared, and one batch read beyond the pulls.
+// Only a pull raises writtenCount, so a receiver whose window exceeds the limit must always find a chunk to pull.
 func (r *streamReader) findStep() (step func() (hasResult bool, err error)) {
+	limits := r.limits.Load()
 	switch pulledCount := r.pulledCount.Load(); {
-	case !r.hasAllFiles && r.readCount >= pulledCount && r.preparedCount < r.writtenCount.Load()+maxWindowChunks+batchChunks:
+	case !r.hasAllFiles && r.readCount >= pulledCount &&
+		r.preparedCount < max(r.writtenCount.Load()+limits.windowChunks+limits.batchChunks, pulledCount+1):
 		return r.prepareFiles
-	case r.readCount < min(pulledCount+batchChunks, r.preparedCount):
+	case r.readCount < min(pulledCount+limits.batchChunks, r.preparedCount):
 		return r.readBatch
 	default:
 		return nil
@@ -38,7 +42,7 @@ func (r *streamReader) findStep() (step func() (hasResult bool, err error)) {
 func (r *streamReader) isAtEnd() bool { return r.hasAllFiles && r.readCount == r.preparedCount }
 
 func (r *streamReader) prepareFiles() (hasResult bool, err error) {
-	files, isLast, err := r.stream.PrepareFiles()
+	files, isLast, err := r.stream.PrepareFiles(r.limits.Load().tableBytes)
 	if err != nil || len(files) == 0 {
 		return false, err
 	}
@@ -52,7 +56,7 @@ func (r *streamReader) prepareFiles() (hasResult bool, err error) {
 
 func (r *streamReader) readBatch() (hasResult bool, err error) {
 	batch := &chunkBatch{firstIndex: r.readCount}
-	for end := r.readCount + batchChunks; r.readCount < end && len(r.unreadSizes) > 0; {
+	for end := r.readCount + r.limits.Load().batchChunks; r.readCount < end && len(r.unreadSizes) > 0; {
 		size := min(r.unreadSizes[0], int(end-r.readCount)*chunkBytes)
 		batch.partSizes, r.readCount = append(batch.partSizes, size), r.readCount+countChunks(uint64(size))
 		if r.unreadSizes[0] -= size; r.unreadSizes[0] == 0 {
