@@ -27,4 +27,4 @@ That change made seed 7 of `TestTransactionsUnderRandomFaults` report a torn tra
 
 **Cost.** One atomic store and one swap for each request that a node leads for its own clients, and 8 bytes.
 
-**What remains.** If only a leader's reads hang, while its log and its fetches work, it keeps leading, and reads through any node time out. The simulation shows that with `Stall("read.")`; no real fault is known that spares the fetches of the same store. A read that a stuck follower holds is not recalled.
+**Later.** A leader of which only the reads hang, and a read that a stuck follower holds, became [HANG-86](bug-hang-86-leader-with-slow-reads.md).

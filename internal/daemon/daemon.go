@@ -153,6 +153,9 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			return prober.Probe(clusterID, address)
 		},
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
+		ProbeReads: func(request diskio.ReadProbeRequest) diskio.ReadProbeResult {
+			return fs.ProbeReads(bootstrap.GetRecordPath(config.DataDirectory), request)
+		},
 		GetResourceSignals: func() signals.Resources {
 			resources := usage.getCPUSignals()
 			fs.SetRunQueueDelay(resources.RunQueueDelay)

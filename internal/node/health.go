@@ -7,6 +7,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -63,9 +64,13 @@ func (s *healthSampler) updateVerdict() {
 	if count := shared.Counters.LearnerAppends.Load(); count != s.learnerAppendCount {
 		s.learnerAppendCount, s.catchUpEnd = count, now+catchUpTimeout
 	}
+	var readProbe diskio.ReadProbeResult
+	if n.options.ProbeReads != nil {
+		readProbe = n.options.ProbeReads(shared.Health.GetReadProbeRequest())
+	}
 	shared.Health.Update(leadership.Readings{
 		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending, IsCatchingUp: now < s.catchUpEnd,
-		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount,
+		ReadProbe: readProbe, RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount,
 		CPUUtilization: resources.CPUUtilization, AvailableCoreCount: resources.AvailableCPUShare * shared.Budget.Limits.CoreCount,
 		UncommittedBytes: shared.WriteScheduler.GetUncommittedBytes(),
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,

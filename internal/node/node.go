@@ -95,6 +95,8 @@ type Options struct {
 	GetResourceSignals func() signals.Resources
 	// SetDiskUrgency, if set, is the SetUrgency of the diskio.Scheduler in FS.
 	SetDiskUrgency func(float64)
+	// ProbeReads, if set, is its ProbeReads for a file on the stores' disk.
+	ProbeReads func(diskio.ReadProbeRequest) diskio.ReadProbeResult
 	// Budget defaults to that of a small machine.
 	Budget *budget.Budget
 	// MaxClusterVersion, if set, is the highest cluster version that the node accepts.

@@ -137,7 +137,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options := node.Options{
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name, MaxClusterVersion: m.MaxClusterVersion,
 		Logger:             c.newLogger().With("machine", m.Name),
-		GetResourceSignals: m.sampleResources,
+		GetResourceSignals: m.sampleResources, ProbeReads: m.probeReads,
 	}
 	options.Storage.Deterministic = true
 	options.Storage.TableBytes = 8 << 10

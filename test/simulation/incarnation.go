@@ -176,6 +176,9 @@ func (i *incarnation) handleFailpoint(failpoint string) {
 	if failpoint == "raftlog.before-sync" && m.slowdown.LogSyncDelay > 0 {
 		i.process.Sleep(m.slowdown.LogSyncDelay)
 	}
+	if failpoint == "read.before" && m.slowdown.ReadDelay > 0 {
+		i.process.Sleep(m.slowdown.ReadDelay)
+	}
 	limit := maxDiskDelay
 	if !c.options.HasUniformDisks && c.Rand().IntN(slowDiskPeriod) == 0 {
 		limit = maxSlowDiskDelay

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 type Slowdown struct {
 	// SendDelay is added to each message to another node, and LogSyncDelay to each sync of the log.
 	SendDelay, LogSyncDelay time.Duration
+	// ReadDelay is the time of each read of the disk, and is added to each step of a read job.
+	ReadDelay time.Duration
 	// LossRate is the share of its packets that TCP must send again.
 	LossRate float64
 	// PausedShare is the share of each throttlePeriod in which the process does not run.
@@ -43,6 +47,17 @@ func (m *Machine) throttle(slowdown Slowdown) {
 		m.cluster.After(time.Duration(slowdown.PausedShare*float64(throttlePeriod)), m.running.process.Resume)
 	}
 	m.cluster.After(throttlePeriod, func() { m.throttle(slowdown) })
+}
+
+// probeReads models a disk that serves any number of reads at once. Stall("read.") hangs it.
+func (m *Machine) probeReads(request diskio.ReadProbeRequest) diskio.ReadProbeResult {
+	if slices.ContainsFunc(m.stalls, func(prefix *string) bool { return *prefix == "read." }) {
+		return diskio.ReadProbeResult{Duration: time.Second, IsIsolated: true, IsHung: true}
+	}
+	if m.slowdown.ReadDelay == 0 && !request.IsRequired {
+		return diskio.ReadProbeResult{}
+	}
+	return diskio.ReadProbeResult{Duration: max(m.slowdown.ReadDelay, 100*time.Microsecond), IsIsolated: request.MustIsolate}
 }
 
 // slowDownAtRandom is a transient fault.

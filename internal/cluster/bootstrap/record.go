@@ -23,6 +23,9 @@ const (
 	formatVersion = 1
 )
 
+// GetRecordPath returns the path of a file that each member's dataDirectory has.
+func GetRecordPath(dataDirectory string) string { return filepath.Join(dataDirectory, recordFile) }
+
 func newRecord() *formationpb.Record {
 	return &formationpb.Record{FormatVersion: formatVersion, DiskId: rand.Text()}
 }
@@ -36,7 +39,7 @@ func ReadClusterID(dataDirectory string) (string, error) {
 
 // readRecord returns nil if the directory has no record.
 func readRecord(dataDirectory string) (*formationpb.Record, error) {
-	path := filepath.Join(dataDirectory, recordFile)
+	path := GetRecordPath(dataDirectory)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -76,7 +79,7 @@ func writeRecord(dataDirectory string, record *formationpb.Record) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dataDirectory, recordFile), content, 0o600,
+	if err := renameio.WriteFile(GetRecordPath(dataDirectory), content, 0o600,
 		renameio.WithTempDir(dataDirectory)); err != nil {
 		return err
 	}

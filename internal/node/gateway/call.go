@@ -56,7 +56,7 @@ type call struct {
 	cost int32
 	// recallIndex is the call's slot in localForward.recallable, or -1.
 	recallIndex int32
-	// localForward is set while a leader on this node holds the call with credit.
+	// localForward is set while a leader on this node holds the call with credit, or a follower holds it.
 	localForward *localForward
 	// creditWait is the call's total time in the queues of flows, during which it had a leader. It joined the last at queueTime.
 	creditWait, queueTime time.Duration

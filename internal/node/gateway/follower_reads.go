@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -37,9 +38,22 @@ func (g *Gateway) submitFollowerReads(local *replica.Replica, route *pb.Route, c
 	})
 	if len(reads) > 0 {
 		g.attachRoutes(route, reads)
+		g.trackFollowerReads(local, reads)
 		local.SubmitToFollower(reads)
 	}
 	return calls
+}
+
+// trackFollowerReads makes reads recallable. Any sender may repeat a read, and the leader can serve it.
+func (g *Gateway) trackFollowerReads(local *replica.Replica, reads []replica.Call) {
+	pending := &localForward{local: local, time: g.Runtime.Elapsed(), callCount: len(reads), recallable: make([]atomic.Pointer[call], len(reads))}
+	pending.pendingCount.Store(int32(len(reads)))
+	for index, element := range reads {
+		c := element.(*call)
+		c.localForward, c.recallIndex = pending, int32(index)
+		pending.recallable[index].Store(c)
+	}
+	g.held.add(pending)
 }
 
 // readTarget is a voter, and the reads that it is about to get.

@@ -15,7 +15,7 @@ import (
 // maxLocalCost bounds the calls whose credit returns together, so that a leader always has others to work on.
 const maxLocalCost = 128
 
-// localForward is calls that a leader on this node holds with credit.
+// localForward is calls that a leader on this node holds with credit, or reads that a follower holds. Those have no forwarder and no flow.
 type localForward struct {
 	forwarder *forwarder
 	local     *replica.Replica
@@ -27,7 +27,7 @@ type localForward struct {
 	pendingCount, refusalCount atomic.Int32
 	// recallable is nil, or has a slot for each call. Whoever empties a call's slot answers it.
 	recallable []atomic.Pointer[call]
-	// deposedTime is when the gateway's tick first found that local no longer leads, or zero.
+	// deposedTime is when the gateway's tick first found that local no longer serves such calls, or zero.
 	deposedTime time.Duration
 }
 
@@ -97,7 +97,7 @@ func (c *call) returnLocalCredit(isRefused bool) bool {
 }
 
 func (l *localForward) finishCall() {
-	if l.pendingCount.Add(-1) == 0 {
+	if l.pendingCount.Add(-1) == 0 && l.flow != nil {
 		l.returnCredit()
 	}
 }

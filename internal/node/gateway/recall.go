@@ -13,6 +13,8 @@ import (
 
 var heldByFormerLeader = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's former leader on this node did not answer"}
 
+var heldByFollower = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the follower that was given the read did not answer"}
+
 // heldForwards has the unfinished localForwards whose calls can be recalled.
 type heldForwards struct {
 	mu       sync.Mutex
@@ -42,7 +44,7 @@ func (h *heldForwards) add(pending *localForward) {
 	h.forwards = append(h.forwards, pending)
 }
 
-// recallAbandonedCalls ends the late calls of the local replicas that no longer lead.
+// recallAbandonedCalls ends the late calls of the local replicas that no longer lead, or no longer accept reads as followers.
 func (g *Gateway) recallAbandonedCalls() {
 	var abandoned []*localForward
 	h, now := &g.held, g.Runtime.Elapsed()
@@ -65,7 +67,7 @@ func (g *Gateway) recallAbandonedCalls() {
 
 // checkAbandoned gives a replica that works silenceTimeout to return the calls by itself.
 func (l *localForward) checkAbandoned(now time.Duration) bool {
-	if now-l.time < leaderSilenceTimeout-silenceTimeout || l.local.View().IsLeader && !l.local.IsStuck() {
+	if now-l.time < leaderSilenceTimeout-silenceTimeout || l.isServing() && !l.local.IsStuck() {
 		l.deposedTime = 0
 	} else if l.deposedTime == 0 {
 		l.deposedTime = now
@@ -73,18 +75,24 @@ func (l *localForward) checkAbandoned(now time.Duration) bool {
 	return l.deposedTime != 0 && now-l.deposedTime >= silenceTimeout
 }
 
+func (l *localForward) isServing() bool {
+	return l.local.View().IsLeader || l.flow == nil && l.local.AcceptsFollowerReads()
+}
+
 // recallCalls reads only the fields of a call that no replica changes, because the replica may wake at any moment.
 func (l *localForward) recallCalls() {
-	outcome := pb.Outcome_OUTCOME_REJECTED
-	if l.flow.class.IsWrite() {
+	outcome, failure, isWrite := pb.Outcome_OUTCOME_REJECTED, heldByFormerLeader, l.flow != nil && l.flow.class.IsWrite()
+	if isWrite {
 		outcome = pb.Outcome_OUTCOME_UNKNOWN
+	} else if l.flow == nil {
+		failure = heldByFollower
 	}
 	for index := range l.recallable {
 		if c := l.recallable[index].Swap(nil); c != nil {
 			if l.finishCall(); c.forwarder == 0 && !c.isSystem {
-				c.gateway.Latency.CountFailure(l.local.View().Shard, l.flow.class.IsWrite(), c.gateway.Runtime.Elapsed())
+				c.gateway.Latency.CountFailure(l.local.View().Shard, isWrite, c.gateway.Runtime.Elapsed())
 			}
-			c.responder.Respond(&pb.Response{Id: c.ID, Outcome: outcome, Failure: heldByFormerLeader})
+			c.responder.Respond(&pb.Response{Id: c.ID, Outcome: outcome, Failure: failure})
 		}
 	}
 }

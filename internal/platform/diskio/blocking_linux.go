@@ -87,3 +87,19 @@ func readDirect(file vfs.File, buffer []byte, offset int64) (int, error) {
 	}
 	return file.ReadAt(buffer, offset) // It repeats a read that failed or was short.
 }
+
+// readFirstBlock reads a file of any size into the aligned buffer with one system call. It bypasses
+// the page cache, unless the file system refuses the flag, and leaves file fit only to be closed.
+func readFirstBlock(file vfs.File, buffer []byte) error {
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd {
+		_, err := file.Read(buffer)
+		return err
+	}
+	defer runtime.KeepAlive(file)
+	_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	if _, errno := callBlocking(unix.SYS_PREAD64, descriptor, unsafe.SliceData(buffer), uintptr(len(buffer)), 0); errno != 0 {
+		return os.NewSyscallError("pread", errno)
+	}
+	return nil
+}

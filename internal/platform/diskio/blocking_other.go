@@ -13,3 +13,8 @@ func startWriteBack(vfs.File, int64, bool) error { return nil }
 func readDirect(file vfs.File, buffer []byte, offset int64) (int, error) {
 	return file.ReadAt(buffer, offset)
 }
+
+func readFirstBlock(file vfs.File, buffer []byte) error {
+	_, err := file.Read(buffer)
+	return err
+}

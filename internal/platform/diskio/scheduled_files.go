@@ -79,13 +79,14 @@ func (f directoryFile) Sync() error { return syncFile(f.File) }
 type foregroundReader struct {
 	vfs.File
 	limiter *limiter
+	prober  *readProber
 	// isUntimed is set once the file system could not tell a miss from a hit.
 	isUntimed atomic.Bool
 }
 
 func (f *foregroundReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.isUntimed.Load() {
-		return f.File.ReadAt(buffer, offset)
+		return f.prober.readForRequest(f.File, buffer, offset)
 	}
 	switch isCached, err := readCached(f.File, buffer, offset); {
 	case errors.Is(err, errors.ErrUnsupported):
@@ -96,7 +97,7 @@ func (f *foregroundReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		defer f.limiter.endForeground(f.limiter.beginForeground())
 		f.limiter.admitAtOnce(len(buffer), true)
 	}
-	return f.File.ReadAt(buffer, offset)
+	return f.prober.readForRequest(f.File, buffer, offset)
 }
 
 // backgroundReader fetches what the page cache lacks, a piece at a time.

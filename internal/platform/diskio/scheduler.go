@@ -40,6 +40,7 @@ const (
 type Scheduler struct {
 	vfs.FS
 	reads, writes *limiter
+	prober        readProber
 }
 
 // NewScheduler wraps fs. A positive maxWriteBytesPerSecond caps all writes, the
@@ -124,7 +125,7 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	case err != nil:
 		return nil, err
 	case slices.Contains(options, vfs.RandomReadsOption):
-		return &foregroundReader{File: file, limiter: s.reads}, nil
+		return &foregroundReader{File: file, limiter: s.reads, prober: &s.prober}, nil
 	case slices.Contains(options, vfs.OpenOption(scrubOption{})):
 		return &scrubReader{File: file, limiter: s.reads}, nil
 	case slices.Contains(options, vfs.SequentialReadsOption):

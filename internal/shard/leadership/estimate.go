@@ -24,6 +24,10 @@ type margin struct {
 	difference time.Duration
 }
 
+func (m margin) isExceeded(own, other time.Duration) bool {
+	return int64(own) > m.ratio*int64(other) && own > other+m.difference
+}
+
 // A node becomes slow by slowMargin, and stays so by recoveryMargin.
 var (
 	slowMargin     = margin{ratio: 3, difference: 20 * time.Millisecond}
@@ -32,10 +36,10 @@ var (
 
 // nodeHealth holds what one node has measured.
 type nodeHealth struct {
-	logSync, schedulingDelay      time.Duration
-	coreCount, availableCoreCount float64
-	links                         map[ids.NodeID]linkHealth
-	isSlow, needsConfirmation     bool
+	logSync, readTime, schedulingDelay time.Duration
+	coreCount, availableCoreCount      float64
+	links                              map[ids.NodeID]linkHealth
+	isSlow, needsConfirmation          bool
 }
 
 // linkHealth describes the packets that a node sends to one peer.
@@ -169,7 +173,7 @@ func (v *healthView) hasFasterVoter(voters []ids.NodeID, by margin) bool {
 		if !v.hasSpareCores(voter) {
 			latency += v.filterDelay(max(v.nodes[v.self].schedulingDelay, v.runQueueDelay))
 		}
-		return int64(own) > by.ratio*int64(latency) && own > latency+by.difference
+		return by.isExceeded(own, latency)
 	})
 }
 
@@ -182,9 +186,13 @@ func (v *healthView) hasSpareCores(voter ids.NodeID) bool {
 
 // isMostlyOutperformed reports whether isOutperformed holds for at least half of voterSets.
 func (v *healthView) isMostlyOutperformed(voterSets [][]ids.NodeID, by margin) bool {
+	return holdsForHalf(voterSets, func(voters []ids.NodeID) bool { return v.isOutperformed(voters, by) })
+}
+
+func holdsForHalf(voterSets [][]ids.NodeID, predicate func(voters []ids.NodeID) bool) bool {
 	count := 0
 	for _, voters := range voterSets {
-		if v.isOutperformed(voters, by) {
+		if predicate(voters) {
 			count++
 		}
 	}

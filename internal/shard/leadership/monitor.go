@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -20,6 +22,8 @@ const (
 	schedulingQuantile    = 0.85
 	sampleLifetime        = 3 * time.Second
 	syncSampleLifetime    = 100 * time.Millisecond
+	// A slow node keeps its first reason, whose duration may be that of a sync that then runs for hungSyncTimeout.
+	hungSyncTimeout = 5 * time.Second
 )
 
 // Readings are a node's own measurements at one moment.
@@ -27,6 +31,8 @@ type Readings struct {
 	// SyncCount and SyncDuration are cumulative. PendingSyncDuration is the age of the running sync.
 	SyncCount                         uint64
 	SyncDuration, PendingSyncDuration time.Duration
+	// ReadProbe answers Monitor.GetReadProbeRequest.
+	ReadProbe diskio.ReadProbeResult
 	// IsCatchingUp means that the syncs hold a learner's backlog, and so say nothing about the disk.
 	IsCatchingUp              bool
 	RunQueueDelay             time.Duration
@@ -56,6 +62,7 @@ type Monitor struct {
 	lastUpdate              time.Duration
 	verdict                 verdict
 	starvation              starvationDetector
+	reads                   slowReadDetector
 	losses                  lossyPeerDetector
 	congestion              congestionDetector
 	// reportsValidFrom is when the node next adopts its peers' verdict that it is congested.
@@ -66,12 +73,13 @@ type assessment struct {
 	view   healthView
 	sample *peerpb.HealthSample
 	// slowReason is empty unless the node is slow.
-	slowReason                 string
-	probeTarget                ids.NodeID
-	urgentPeers                []ids.NodeID
-	lossyPeers, congestedPeers []ids.NodeID
-	verdict                    verdict
-	isStarved                  bool
+	slowReason                            string
+	probeTarget                           ids.NodeID
+	urgentPeers                           []ids.NodeID
+	lossyPeers, congestedPeers            []ids.NodeID
+	verdict                               verdict
+	isStarved, hasSlowReads, hasHungReads bool
+	readProbeRequest                      diskio.ReadProbeRequest
 }
 
 type peerSamples struct {
@@ -136,10 +144,18 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	m.verdict.observeQueue(isCongested || isSuspect, readings.UncommittedBytes, next.view.findShortestRoundTrip(readings.VoterSets), now)
 	m.verdict.update(isCongested || isSuspect, isCongested || isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	m.starvation.update(&next.view, readings, elapsed, now)
+	readPeers := m.reads.update(&next.view, readings, elapsed, now)
+	next.hasSlowReads, next.hasHungReads, next.readProbeRequest = m.reads.verdict.isSlow, readings.ReadProbe.IsHung, m.reads.request
 	switch next.isStarved = m.starvation.isStarved; {
-	case !m.verdict.isSlow && !m.starvation.verdict.isSlow:
+	case !m.hasSlowVerdict():
 		next.slowReason = ""
+	case next.hasSlowReads && next.hasHungReads:
+		next.slowReason = "reads of its disk have hung"
+	case m.verdict.isSlow && readings.PendingSyncDuration >= hungSyncTimeout:
+		next.slowReason = "a sync of its log has hung"
 	case next.slowReason != "":
+	case next.hasSlowReads:
+		next.slowReason = fmt.Sprintf("a read of its disk takes %v", readings.ReadProbe.Duration.Round(time.Millisecond))
 	case !m.verdict.isSlow:
 		next.slowReason = fmt.Sprintf("it gets %.1f of its %g cores, and a majority needs it", readings.AvailableCoreCount, readings.CoreCount)
 	case isCongested:
@@ -151,9 +167,13 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	next.sample = m.encodeHealth(next.view.nodes[m.self], next.congestedPeers, now)
 	next.sample.IsSuspect, next.verdict = isSuspect, m.verdict
 	next.probeTarget = next.view.findProbeTarget(readings.VoterSets)
-	next.urgentPeers = append(next.urgentPeers, next.view.listUrgentPeers(readings.VoterSets)...)
+	next.urgentPeers = slices.Concat(next.urgentPeers, next.view.listUrgentPeers(readings.VoterSets), readPeers)
 	next.lossyPeers = m.losses.update(m.self, readings, now)
 	m.published.Store(next)
+}
+
+func (m *Monitor) hasSlowVerdict() bool {
+	return m.verdict.isSlow || m.starvation.verdict.isSlow || m.reads.verdict.isSlow
 }
 
 func (m *Monitor) addReadings(readings Readings, elapsed, now time.Duration) {
@@ -180,7 +200,7 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 	}
 	own := nodeHealth{
 		schedulingDelay: m.schedulingDelays.getQuantile(schedulingQuantile), coreCount: readings.CoreCount, availableCoreCount: readings.AvailableCoreCount,
-		links: make(map[ids.NodeID]linkHealth, len(m.peers)), isSlow: m.verdict.isSlow,
+		links: make(map[ids.NodeID]linkHealth, len(m.peers)), isSlow: m.verdict.isSlow, readTime: readings.ReadProbe.Duration,
 	}
 	if now-m.syncs.lastTime < syncSampleLifetime { // An idle node could not disprove an old sample.
 		own.logSync = m.syncs.getQuantile(0.5)
@@ -245,6 +265,17 @@ func (m *Monitor) IsLinkFull() bool { return m.published.Load().verdict.isLinkFu
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }
 
+// GetReadProbeRequest returns the probe that the next Readings need.
+func (m *Monitor) GetReadProbeRequest() diskio.ReadProbeRequest {
+	return m.published.Load().readProbeRequest
+}
+
+// HasSlowReads reports whether this node is slow because of its disk's reads.
+func (m *Monitor) HasSlowReads() bool { return m.published.Load().hasSlowReads }
+
+// HasHungReads reports whether this node's disk finishes no read, whatever its peers' disks do.
+func (m *Monitor) HasHungReads() bool { return m.published.Load().hasHungReads }
+
 // IsStarved reports whether others take most of this node's cores, and leave it clearly fewer than a healthy peer has.
 func (m *Monitor) IsStarved() bool { return m.published.Load().isStarved }
 
@@ -270,6 +301,12 @@ func (m *Monitor) IsProbablySlow(node ids.NodeID) bool {
 // GetAvailableCoreCount returns Readings.AvailableCoreCount of node, which may be this one. It is zero if unknown.
 func (m *Monitor) GetAvailableCoreCount(node ids.NodeID) float64 {
 	return m.published.Load().view.nodes[node].availableCoreCount
+}
+
+// HasContendedCores reports whether node clearly gets fewer cores than it has. A smaller machine does not count.
+func (m *Monitor) HasContendedCores(node ids.NodeID) bool {
+	health := m.published.Load().view.nodes[node]
+	return signals.GetCPURatio(health.availableCoreCount, health.coreCount) < 1
 }
 
 // GetLogSyncTime returns how long a sync of node's log takes, or has taken so far. It is zero if unknown.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -20,7 +21,19 @@ type impairment struct {
 	lossRate, cpuUtilization         float64
 	// linkBytesPerSecond, if set, is the speed of a link that holds all of the node's uncommitted entries.
 	linkBytesPerSecond int64
-	isDown             bool
+	// readTime is that of an isolated probe, and readQueueDelay the wait of another behind the node's reads.
+	readTime, readQueueDelay time.Duration
+	isDown                   bool
+}
+
+func (i impairment) probeReads(request diskio.ReadProbeRequest) diskio.ReadProbeResult {
+	switch {
+	case request.MustIsolate && i.readTime > 0:
+		return diskio.ReadProbeResult{Duration: i.readTime, IsIsolated: true}
+	case request.IsRequired || i.readTime+i.readQueueDelay > 0:
+		return diskio.ReadProbeResult{Duration: time.Millisecond + i.readTime + i.readQueueDelay + i.timerDelay}
+	}
+	return diskio.ReadProbeResult{}
 }
 
 // model connects the Monitors of one shard's three voters, whose IDs are 0 to 2. The
@@ -73,6 +86,7 @@ func (m *model) runFor(duration time.Duration) {
 			readings.SyncCount++
 			readings.SyncDuration += time.Millisecond + own.syncDelay
 			readings.CPUUtilization = own.cpuUtilization
+			readings.ReadProbe = own.probeReads(monitor.GetReadProbeRequest())
 			monitor.ObserveTimerDelay(own.timerDelay)
 			monitor.Update(*readings, m.now)
 		}
@@ -106,6 +120,36 @@ func TestImpairedLeaderIsSlowUntilItHasBeenHealthy(t *testing.T) {
 		require.False(t, m.monitors[2].IsSlow(0), reason)
 		require.Equal(t, 1, m.transferCount, reason)
 	}
+}
+
+func TestOnlyReadsThatAreSlowInIsolationAndOnOneNodeCauseTransfer(t *testing.T) {
+	slow := impairment{readTime: 100 * time.Millisecond}
+	for name, test := range map[string]struct {
+		impairments   [3]impairment
+		leader        impairment
+		expectedCount int
+	}{
+		"slow leader":       {impairments: [3]impairment{slow}, expectedCount: 1},
+		"slow follower":     {impairments: [3]impairment{1: slow}},
+		"all slow":          {impairments: [3]impairment{slow, slow, slow}},
+		"overloaded disk":   {leader: impairment{readTime: 5 * time.Millisecond, readQueueDelay: time.Second}},
+		"unconfirmed probe": {leader: impairment{readQueueDelay: time.Second}},
+		"overloaded cores":  {leader: impairment{readTime: 100 * time.Millisecond, timerDelay: 60 * time.Millisecond, cpuUtilization: 0.9}},
+	} {
+		m := newModel()
+		m.impairments, m.leaderImpairment = test.impairments, test.leader
+		m.runFor(time.Minute)
+		require.Equal(t, test.expectedCount, m.transferCount, name)
+	}
+}
+
+func TestSlowReasonSaysThatSyncHasHung(t *testing.T) {
+	m := newModel()
+	m.impairments[0] = impairmentsByReason["sync"]
+	m.runFor(2 * time.Second)
+	m.readings[0].PendingSyncDuration = time.Minute
+	m.runFor(updateInterval)
+	require.Equal(t, "a sync of its log has hung", m.monitors[0].GetSlowReason())
 }
 
 func TestSlowDiskIsFoundWhileAnotherNodeRecovers(t *testing.T) {

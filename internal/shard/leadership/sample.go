@@ -15,7 +15,8 @@ import (
 func (m *Monitor) encodeHealth(own nodeHealth, congestedPeers []ids.NodeID, now time.Duration) *peerpb.HealthSample {
 	sample := &peerpb.HealthSample{
 		LogSyncMicros: encodeDelay(m.syncs.getQuantile(0.5)), SchedulingDelayMicros: encodeDelay(own.schedulingDelay),
-		CoreCount: float32(own.coreCount), AvailableCoreCount: float32(own.availableCoreCount), IsSlow: m.verdict.isSlow || m.starvation.verdict.isSlow,
+		CoreCount: float32(own.coreCount), AvailableCoreCount: float32(own.availableCoreCount), IsSlow: m.hasSlowVerdict(),
+		DiskReadMicros: encodeDelay(own.readTime),
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.peers)) {
 		peer := m.peers[node]
@@ -37,7 +38,7 @@ func decodeDelay(micros uint32) time.Duration { return time.Duration(micros) * t
 
 func decodeHealth(sample *peerpb.HealthSample, sentAt time.Duration) *nodeHealth {
 	health := &nodeHealth{
-		logSync: decodeDelay(sample.LogSyncMicros), schedulingDelay: decodeDelay(sample.SchedulingDelayMicros),
+		logSync: decodeDelay(sample.LogSyncMicros), schedulingDelay: decodeDelay(sample.SchedulingDelayMicros), readTime: decodeDelay(sample.DiskReadMicros),
 		coreCount: float64(sample.CoreCount), availableCoreCount: float64(sample.AvailableCoreCount),
 		links:  make(map[ids.NodeID]linkHealth, len(sample.Links)),
 		isSlow: sample.IsSlow, needsConfirmation: sample.IsSuspect && !sample.IsSlow,

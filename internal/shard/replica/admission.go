@@ -75,7 +75,7 @@ func (l *leader) rejectExcess(failure *pb.Failure, calls ...Call) {
 // isUnavailable reports whether the leader is stalled or cut off. Its queues then fill too, but "overloaded"
 // would be wrong: clients stay with an overloaded node and shed load, and they must leave this one.
 func (l *leader) isUnavailable() bool {
-	cause := l.stall.GetCause()
+	cause := l.getStallCause()
 	return cause != leadership.NoStall && cause != leadership.StorageStall || !l.followers.hasHeardMajority(isolationTimeout)
 }
 

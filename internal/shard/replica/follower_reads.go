@@ -35,7 +35,7 @@ type followerReads struct {
 func (r *Replica) AcceptsFollowerReads() bool {
 	view := r.View()
 	return view.Leader != 0 && !view.IsLeader && !view.IsFrozen && view.RecoveryReason == "" && view.Shard.FindReplica(r.id).IsVoter() &&
-		r.shared.Host.GetClusterVersion().Allows(ids.FeatureFollowerReads) && int64(r.shared.Runtime.Elapsed()) >= r.followerBackoffEnd.Load()
+		!r.shared.Health.HasSlowReads() && r.shared.Host.GetClusterVersion().Allows(ids.FeatureFollowerReads) && int64(r.shared.Runtime.Elapsed()) >= r.followerBackoffEnd.Load()
 }
 
 // SubmitToFollower takes ownership of calls, for each of which readspread.IsFollowerRead holds.

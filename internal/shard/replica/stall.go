@@ -89,9 +89,19 @@ func (r *Replica) hasWorkingQuorumWithout(excluded ids.ReplicaID) bool {
 	})
 }
 
-// getStallDescription says why no write can commit, or returns "".
-func (l *leader) getStallDescription() string {
+// getStallCause adds the reads that wait for a hung disk, whether or not writes progress.
+// They cause no handover here: the node is slow, and hands over, only if another voter's disk works.
+func (l *leader) getStallCause() leadership.StallCause {
 	cause := l.stall.GetCause()
+	if cause == leadership.NoStall && l.shared.Health.HasHungReads() && !l.reads.isIdle() {
+		return leadership.FetchStall
+	}
+	return cause
+}
+
+// getStallDescription says why no write can commit or no read finishes, or returns "".
+func (l *leader) getStallDescription() string {
+	cause := l.getStallCause()
 	if cause == leadership.NoStall && l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard {
 		cause = leadership.DiskFullStall
 	}
