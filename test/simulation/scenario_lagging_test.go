@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -335,4 +337,26 @@ func TestCrashDuringAbortLeavesNoStagingFiles(t *testing.T) {
 		s.waitForStatus(s.parentID, "the split aborts", isAborted)
 		s.waitForSuccess("the staging files are deleted", s.checkFiles)
 	})
+}
+
+// The cuts take 60 s, and that of a healthy node with half the cores takes 5 s more. The third voter dies at the cutover.
+func TestCutoverWaitsForFollowerWithFewerCores(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		small, large, leader := s.Machines[2], s.Machines[1], s.Machines[0]
+		s.transferLeader(s.parentID, leader)
+		s.After(60*time.Second, leader.Stall("checkpoint.before"))
+		s.After(60*time.Second, large.Stall("checkpoint.before"))
+		s.After(65*time.Second, small.Stall("checkpoint.before"))
+		s.After(60*time.Second, func() { s.StartWorkloadThrough([]*Machine{leader}) })
+		s.OnFailpoint(large, "cutover.record.before", (*Machine).Kill)
+		_, err := s.ExecuteCommand(s.NewSplitCommand(splitKey, pb.Cut_CUT_COPY))
+		s.NoError(err)
+		s.RunFor(70 * time.Second)
+		s.NotEqual(s.parentID, s.FindRoute(splitKey).Shard.Id)
+		s.requireWritePause(promisedWritePause)
+	}, withNodeOptions(func(options *node.Options) {
+		if strings.HasSuffix(options.Machine, "3") {
+			options.Budget = budget.New(budget.Limits{MemoryBytes: 8 << 30, CoreCount: 2})
+		}
+	}))
 }

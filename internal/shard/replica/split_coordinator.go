@@ -229,7 +229,8 @@ func (c *splitCoordinator) tick() {
 		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
 		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
 		member.IsLeader = replica.ReplicaID() == l.replica.id
-		member.IsSlow = member.IsSlow || !member.IsLeader && c.getRelativeCPU(replica.ReplicaID()) < c.getRelativeCPU(l.replica.id)
+		member.IsSlow = member.IsSlow || !member.IsLeader && l.shared.Health.HasContendedCores(replica.NodeID()) &&
+			c.getRelativeCPU(replica.ReplicaID()) < c.getRelativeCPU(l.replica.id)
 		member.DefersCut = member.IsLeader && applied.staging != nil && applied.staging.Progress().IsDeferred
 		if member.IsCatchingUp {
 			catchUpStarts[replica.ReplicaID()] = cmp.Or(c.catchUpStarts[replica.ReplicaID()], l.now)
