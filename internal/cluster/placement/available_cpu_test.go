@@ -278,3 +278,23 @@ func TestQuietShardsLeaveStarvedVotersAfterHotOnes(t *testing.T) {
 	require.NotEmpty(t, actions)
 	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == MoveReplica && action.Shard > 2 && action.Shard < 6 }), actions)
 }
+
+func TestAllChildrenThatNeedStarvedFollowerMoveAtOnceAndBalanceWaits(t *testing.T) {
+	m := newStarvedModel(15)
+	m.Nodes[2].Health, m.servesAll, m.snapshotBytesPerSecond = Suspect, true, 64<<20
+	m.addShard(120_000, 1, 2, 3)
+	m.Shards[0].Load.DiskBytes = 2 << 30
+	require.Equal(t, 1, countActions(m.run(t, roundInterval), SplitShard))
+	childCount := len(m.Shards)
+	for index := range m.Shards {
+		m.Shards[index].Leader = 1
+	}
+	actions := m.run(t, roundInterval)
+	require.GreaterOrEqual(t, len(actions), min(childCount, machineMoveSlots/largeShardSlots))
+	for range 12 {
+		m.addShard(0, 13, 14, 15)
+	}
+	for _, action := range append(actions, m.run(t, time.Second)...) {
+		require.True(t, action.IsUrgent, action)
+	}
+}

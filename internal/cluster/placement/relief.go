@@ -263,14 +263,17 @@ func (s *shard) findLeavingVoter(from *node) *node {
 
 // needsUrgentMoves compares the demand of the shards that n limits, as their leader or a starved follower, with what they
 // serve. The node's capacity would mislead: it is a peak, and it counts followers' work that other leaders limit.
+// New children have only their parent's readings, and cost a starved follower more than it did.
 func (n *node) needsUrgentMoves() bool {
 	var servedCost, demandedCost float64
+	hasLimitedChild := false
 	for _, s := range n.shards {
 		if s.Leader == n.getID() || s.needsStarvedFollower && n.isStarved() {
 			servedCost, demandedCost = servedCost+signals.GetLeaderCost(s.Load), demandedCost+s.leaderWork[requestCost]
+			hasLimitedChild = hasLimitedChild || s.isNewChild && s.needsStarvedFollower
 		}
 	}
-	return n.overload.resource == pb.Resource_RESOURCE_CPU && demandedCost > minUrgentDemandRatio*servedCost
+	return n.overload.resource == pb.Resource_RESOURCE_CPU && (hasLimitedChild || demandedCost > minUrgentDemandRatio*servedCost)
 }
 
 func (n *node) leadsHotShard(s *shard) bool {
