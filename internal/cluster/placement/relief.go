@@ -59,6 +59,7 @@ type reliefRound struct {
 // because a shard takes one action at a time. A starved node's shards may fit on another, so it transfers first.
 func (p *planner) relieve() {
 	p.splitStepBoundShards()
+	p.shedDegradedLeaders()
 	var overloaded []*node
 	for _, n := range p.nodes {
 		if n.isAvailable() && n.overload != nil {
@@ -89,6 +90,26 @@ func (p *planner) relieve() {
 	// The replica that leads takes the most work with it, and each shard has only one.
 	r.shedReplicas(slices.Clone(overloaded), true)
 	r.shedReplicas(overloaded, false)
+}
+
+// shedDegradedLeaders covers the saturated nodes that have no overload, as in a zone's repair, when snapshots load nearly all.
+// Balance leaves shards without a voter alone, so a follower that was slow for a moment would lead none until their repair.
+func (p *planner) shedDegradedLeaders() {
+	for _, from := range p.nodes {
+		if !from.needsRelief || from.saturatedResource != pb.Resource_RESOURCE_CPU || from.overload != nil {
+			continue
+		}
+		for _, s := range from.shards {
+			if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard || s.hasAvailableVoters() {
+				continue
+			}
+			to := s.findLeaderTarget(requestCost.compareTargets)
+			if to != nil && !to.isStarved() && !to.needsRelief && !s.hasVacated(to) &&
+				to.work[requestCost]+s.getLeadershipCost() <= maxBusyTargetShare*from.work[requestCost] {
+				p.start(s, TransferLeader, from, to, ReasonCPU)
+			}
+		}
+	}
 }
 
 // shedReplicas lets nodes take turns, the most overloaded first, because they share their shards.

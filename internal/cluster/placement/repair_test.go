@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -170,4 +171,19 @@ func TestOverdueRepairOutlastsShortStarvationOfItsTarget(t *testing.T) {
 		}
 		require.Empty(t, m.decide(), m.now)
 	}
+}
+
+func TestSourceOfRepairsShedsLeadersToFollowerWithFarLessWork(t *testing.T) {
+	m := newModel(5)
+	m.Nodes[2].Health = Dead
+	for range 16 {
+		m.addShard(2000, 1, 2, 3)
+	}
+	m.snapshotBytesPerSecond = 32 << 20
+	require.Zero(t, countActions(m.run(t, time.Second), TransferLeader))
+	m.controller.nodes[1] = nodeHistory{snapshotUntil: time.Hour}
+	m.Nodes[0].Load.SaturatedResource = pb.Resource_RESOURCE_CPU
+	actions := m.run(t, 10*time.Second)
+	require.Positive(t, countActions(actions, TransferLeader))
+	require.False(t, slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == TransferLeader && action.To != 2 }), actions)
 }
