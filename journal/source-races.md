@@ -60,3 +60,5 @@ On the fleet, one repair's *target* was starved, and it never caught up. Placeme
 A cancellation removes all of a shard's learners. So placement sends none while another move of the shard is useful, and leaves a stuck one to the leader's timeouts.
 
 **Tests:** `source_race_test.go` in `internal/shard/membership`, `scenario_source_race_test.go` in the simulation, and `repair_test.go` in placement. `TestEachVoterSeedsItsReplacementAcrossAChangeOfLeader` holds its snapshots for 4 s and counts their senders, so it now runs at cluster version 3.
+
+Deferrable moves have since been [removed](deferrable-moves.md#removed), and a late move is cancelled only after [10 s of starvation](bug-load-59-short-starvation-cancels-repair.md).
