@@ -58,8 +58,12 @@ func (c *Controller) updateDisturbances(now time.Duration, cluster *Cluster) {
 // balance evens out the bytes and counts of all user shards. It waits while
 // relief moves replicas, whose targets and links it would otherwise share.
 func (p *planner) balance(cluster *Cluster) {
-	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.overload != nil && !n.overload.isInferred && n.leavingCount > 0 }) ||
-		slices.ContainsFunc(p.shards, func(s *shard) bool { return slices.ContainsFunc(s.inFlight, func(action Action) bool { return action.IsUrgent }) }) {
+	isRelieved := func(n *node) bool { return n.overload != nil && !n.overload.isInferred && n.leavingCount > 0 }
+	// An urgent move may replace a silent voter, and so leave no overloaded node.
+	hasUrgentMove := func(s *shard) bool {
+		return slices.ContainsFunc(s.inFlight, func(action Action) bool { return action.IsUrgent })
+	}
+	if slices.ContainsFunc(p.nodes, isRelieved) || slices.ContainsFunc(p.shards, hasUrgentMove) {
 		return
 	}
 	if !cluster.hasBulkLoad {
