@@ -28,3 +28,11 @@ That change made seed 7 of `TestTransactionsUnderRandomFaults` report a torn tra
 **Cost.** One atomic store and one swap for each request that a node leads for its own clients, and 8 bytes.
 
 **Later.** A leader of which only the reads hang, and a read that a stuck follower holds, became [HANG-86](bug-hang-86-leader-with-slow-reads.md).
+
+## Plain gRPC calls
+
+A model wrote this later fix. A call without routes stayed in the stuck replica until its deadline, although the same call would have left a stuck peer. It now follows the rules of a forward. After 0.7 s the gateway repeats a read, or a write with an ID, on the new leader. Any other write ends as *unknown* after 4 s, because until then its result may only be late. That also covers the node's own requests, such as a commit or a write to the system shard.
+
+`TestPlainCallsLeaveStuckReplicaOfTheirGateway` got no response without the fix. The cost above now applies to these calls too.
+
+**Still open.** A gateway that answers pings but neither forwards nor ticks holds a Go client's request for 8 s. `TestKnownBugStuckGatewayThatAnswersPingsHoldsRequests` shows that with mock nodes. The client cannot tell it from an overloaded shard, whose gateway holds a write for up to 7 s.

@@ -57,3 +57,36 @@ func TestRequestsLeaveStuckReplicaOfTheirGateway(t *testing.T) {
 		s.Less(maxLatency, 1300*time.Millisecond)
 	}, withUniformDisks, withNodeOptions(func(options *node.Options) { options.FanInConfig = fanin.Config{MaxDirectClients: 0.01} }))
 }
+
+// A plain gRPC caller makes one attempt, so its gateway repeats what it can.
+func TestPlainCallsLeaveStuckReplicaOfTheirGateway(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario) func(){
+		"Raft queue": (*scenario).stallRaftQueue,
+		"disk":       func(s *scenario) func() { return s.leader.Stall("") },
+	}, func(s *scenario, stall func(*scenario) func()) {
+		identified := NewIncrement("identified")
+		identified.Txn.WriteId = s.NewClient().NewWriteID(requestTimeout)
+		release, responses := stall(s), map[string][]*pb.Response{}
+		s.RunFor(10 * time.Millisecond)
+		for _, request := range []*pb.Request{identified, NewIncrement("anonymous"), NewGet("absent")} {
+			key := string(request.FirstKey())
+			s.leader.Send(request, func(response *pb.Response) { responses[key] = append(responses[key], response) })
+		}
+		s.RunFor(2 * time.Second)
+		for _, key := range []string{"identified", "absent"} {
+			s.Len(responses[key], 1, key)
+			s.Equal(pb.Outcome_OUTCOME_APPLIED, responses[key][0].Outcome, "%v", responses[key])
+		}
+		s.Empty(responses["anonymous"], "its result may only be late")
+		s.RunFor(2500 * time.Millisecond)
+		s.Len(responses["anonymous"], 1)
+		s.Equal(pb.Outcome_OUTCOME_UNKNOWN, responses["anonymous"][0].Outcome)
+
+		release()
+		s.RunFor(time.Second)
+		for key, received := range responses {
+			s.Len(received, 1, key)
+		}
+		s.Equal("1", string(s.executeUnrecordedThrough(s.follower, NewGet("identified")).Records[0].Value))
+	}, withUniformDisks)
+}

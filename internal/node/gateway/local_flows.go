@@ -27,6 +27,8 @@ type localForward struct {
 	pendingCount, refusalCount atomic.Int32
 	// recallable is nil, or has a slot for each call. Whoever empties a call's slot answers it.
 	recallable []atomic.Pointer[call]
+	// hasNoRetry is nil, or marks the slots of the writes that nobody can repeat. Their results may only be late, so they wait for forwardTimeout.
+	hasNoRetry []bool
 	// deposedTime is when the gateway's tick first found that local no longer serves such calls, or zero.
 	deposedTime time.Duration
 }
@@ -64,11 +66,16 @@ func (f *forwarder) trackLocalCalls(local *replica.Replica, next batch, now time
 		}
 		for index, element := range calls[:count] {
 			c := element.(*call)
-			if c.localForward, c.recallIndex, pending.cost = pending, -1, pending.cost+int(c.cost); c.isRecallable() {
+			if c.localForward, c.recallIndex, pending.cost = pending, -1, pending.cost+int(c.cost); c.forwarder == 0 {
 				if pending.recallable == nil {
 					pending.recallable = make([]atomic.Pointer[call], count)
 				}
-				c.recallIndex = int32(index)
+				if c.recallIndex = int32(index); !c.hasRetryingSender() && !c.isRepeatable() {
+					if pending.hasNoRetry == nil {
+						pending.hasNoRetry = make([]bool, count)
+					}
+					pending.hasNoRetry[index] = true
+				}
 				pending.recallable[index].Store(c)
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 // A replica whose tasks are stuck, as on a disk that hangs, loses its leadership but returns no call. Its node
@@ -21,11 +23,23 @@ type heldForwards struct {
 	forwards []*localForward
 }
 
-// isRecallable reports whether the call's sender loses no result that may only be late: a client
-// that keeps routes repeats its request elsewhere, and a coordinator aborts an attempt that it has not decided.
+// hasRetryingSender reports whether the call's sender loses no result that may only be late: another gateway or a client
+// that chooses nodes repeats its request elsewhere, and a coordinator aborts an attempt that it has not decided.
 // A commit whose result another partition stores has no generation, but the caller's retry finds that result.
-func (c *call) isRecallable() bool {
-	return c.forwarder == 0 && (c.Generation != 0 || c.isPrepare() || c.message.GetTxn().GetPhase().HasParticipantResult())
+func (c *call) hasRetryingSender() bool {
+	return c.forwarder != 0 || c.Generation != 0 || c.message.GetToFollower() || c.isPrepare() || c.message.GetTxn().GetPhase().HasParticipantResult()
+}
+
+// newRepeat returns a call that replaces c, and shares nothing that the replica which holds c may change.
+func (c *call) newRepeat() *call {
+	request := c.Request().CloneVT()
+	repeat := &call{
+		origin: c.origin, RequestHeader: c.RequestHeader, message: request, size: replica.EstimateSize(request),
+		creditWait: c.creditWait, follower: c.follower, isDetached: true,
+	}
+	repeat.class = admission.GetClass(request, repeat.size)
+	repeat.prepareRepeat()
+	return repeat
 }
 
 func (c *call) isPrepare() bool {
@@ -50,18 +64,15 @@ func (g *Gateway) recallAbandonedCalls() {
 	h, now := &g.held, g.Runtime.Elapsed()
 	h.mu.Lock()
 	h.forwards = slices.DeleteFunc(h.forwards, func(pending *localForward) bool {
-		if pending.pendingCount.Load() == 0 {
-			return true
-		}
-		isAbandoned := pending.checkAbandoned(now)
-		if isAbandoned {
+		isFinished := pending.pendingCount.Load() == 0
+		if !isFinished && pending.checkAbandoned(now) {
 			abandoned = append(abandoned, pending)
 		}
-		return isAbandoned
+		return isFinished
 	})
 	h.mu.Unlock()
 	for _, pending := range abandoned {
-		pending.recallCalls()
+		g.waiting.add(pending.recallCalls(now), true)
 	}
 }
 
@@ -79,8 +90,9 @@ func (l *localForward) isServing() bool {
 	return l.local.View().IsLeader || l.flow == nil && l.local.AcceptsFollowerReads()
 }
 
-// recallCalls reads only the fields of a call that no replica changes, because the replica may wake at any moment.
-func (l *localForward) recallCalls() {
+// recallCalls returns the calls that the gateway must repeat for their senders.
+// It reads only the fields of a call that no replica changes, because the replica may wake at any moment.
+func (l *localForward) recallCalls(now time.Duration) (repeats []replica.Call) {
 	outcome, failure, isWrite := pb.Outcome_OUTCOME_REJECTED, heldByFormerLeader, l.flow != nil && l.flow.class.IsWrite()
 	if isWrite {
 		outcome = pb.Outcome_OUTCOME_UNKNOWN
@@ -88,11 +100,19 @@ func (l *localForward) recallCalls() {
 		failure = heldByFollower
 	}
 	for index := range l.recallable {
+		if l.hasNoRetry != nil && l.hasNoRetry[index] && now-l.time <= forwardTimeout {
+			continue
+		}
 		if c := l.recallable[index].Swap(nil); c != nil {
-			if l.finishCall(); c.forwarder == 0 && !c.isSystem {
+			if l.finishCall(); !c.hasRetryingSender() && c.isRepeatable() {
+				repeats = append(repeats, c.newRepeat())
+				continue
+			}
+			if c.forwarder == 0 && !c.isSystem {
 				c.gateway.Latency.CountFailure(l.local.View().Shard, isWrite, c.gateway.Runtime.Elapsed())
 			}
 			c.responder.Respond(&pb.Response{Id: c.ID, Outcome: outcome, Failure: failure})
 		}
 	}
+	return repeats
 }
