@@ -12,4 +12,8 @@ By reading, that winner could release fences that the loser had cleared, if its 
 
 **Test.** `TestRefusedPrefixRestoreLeavesRunningOneAlone` fails without the fix. In the tester's script, one restore finished in each of ten pairs.
 
+**A second form**, which a model reviewer found by reading. If the first run cleared its keys between the second's read and its fence, the fence took them over. A refusal by the second check of transactions then left them cleared, with the message that nothing was changed. A shard now refuses a fence over another run's cleared one; only a takeover replaces that. `TestOnlyTakeOverEndsRunThatHasClearedKeys` failed without it.
+
+A `--resume` can still end a run that has only fenced, and then be refused for a transaction. It releases the fences, and no record has changed. Refusing before the takeover would leave the fences of a dead run with no way out but `--force`.
+
 **Cost.** One more read of each shard for a resumed or refused restore.

@@ -71,7 +71,9 @@ func (e *Evaluator) evaluateRestoreStep(write *Write, response *pb.Response) {
 	case step.Action == pb.RestoreStep_ACTION_RECORD_UNDONE_WRITES:
 		e.recordRestoredUndoneWrites(step, part)
 	case step.Action == pb.RestoreStep_ACTION_CHECK_REPLAY:
-		failure = e.checkReplayedWrite(step.ReplayedWrite, part)
+		if failure = e.checkReplayedWrite(step.ReplayedWrite, part); failure != nil {
+			e.renewUndoneWrites(part)
+		}
 	case step.Action == pb.RestoreStep_ACTION_GUARD || step.Action == pb.RestoreStep_ACTION_UNGUARD:
 		failure = e.changeWriteGuards(step, part)
 	default:
@@ -95,7 +97,9 @@ func isStepAllowed(step *pb.RestoreStep, part keys.Range, fences []*pb.RestoreFe
 	switch step.Action {
 	case pb.RestoreStep_ACTION_TAKE_OVER, pb.RestoreStep_ACTION_FENCE:
 		return !slices.ContainsFunc(fences, func(fence *pb.RestoreFence) bool {
-			return fence.RestoreId != step.Fence.RestoreId || fence.RunId > step.Fence.RunId
+			// Only a run that was told to resume may end one that has changed records, since it may yet be refused itself.
+			isProtected := step.Action == pb.RestoreStep_ACTION_FENCE && fence.IsCleared && fence.RunId != step.Fence.RunId
+			return fence.RestoreId != step.Fence.RestoreId || fence.RunId > step.Fence.RunId || isProtected
 		})
 	case pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_LOAD, pb.RestoreStep_ACTION_MARK_LOADED, pb.RestoreStep_ACTION_RECORD_REPLACEMENT:
 		var owned keys.RangeSet

@@ -76,6 +76,19 @@ func (e *Evaluator) addUndoneWrites(step *pb.RestoreStep, part keys.Range, lastV
 	e.logTxnChange(&statepb.TxnChange{UndoneWrites: next.WithRange(part)})
 }
 
+// renewUndoneWrites makes the entries of part outlast the row of a range delete, which its rejected replay has renewed in another shard.
+func (e *Evaluator) renewUndoneWrites(part keys.Range) {
+	const renewalInterval = time.Minute
+	expiry := e.ttlBase.Add(maxIdempotencyWindow)
+	for _, undone := range slices.Clone(e.txns.ListUndoneWrites(part)) {
+		if ids.Timestamp(undone.ExpiryMicros) < expiry {
+			renewed := undone.CloneVT()
+			renewed.ExpiryMicros = int64(expiry.Add(renewalInterval))
+			e.logTxnChange(&statepb.TxnChange{UndoneWrites: renewed})
+		}
+	}
+}
+
 // checkUndoneResult takes the response that replays the write's idempotency row, and returns nil if this shard allows that.
 // The node that has received the write asks the other shards of its keys; see transactions/replays.go.
 func (e *Evaluator) checkUndoneResult(write *Write, stored record, replayed *pb.Response) *pb.Failure {

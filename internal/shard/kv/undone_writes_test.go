@@ -110,3 +110,40 @@ func TestRestoreThatRecordsNoReplacementRejectsEveryEarlierReplay(t *testing.T) 
 	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay(second))
 	require.Zero(t, checkReplay(s.execute(newIncrement("seat", 1)).Version))
 }
+
+func (s *testShard) executeSeatStep(runID uint64, action pb.RestoreStep_Action, replayed *pb.ReplayedWrite) *pb.Response {
+	return s.executeRequest(&pb.Request{RestoreStep: &pb.RestoreStep{
+		Action: action, Fence: &pb.RestoreFence{Start: []byte("s"), End: []byte("t"), RestoreId: 1, RunId: runID}, ReplayedWrite: replayed,
+	}})
+}
+
+// Each replay of a range delete renews its row, in a shard that may not know of the restore.
+func TestUndoneWritesOutlastEachRejectedReplay(t *testing.T) {
+	s := newTestShard(t)
+	replayed := &pb.ReplayedWrite{Version: s.execute(newIncrement("seat", 1)).Version, WrittenByMicros: int64(s.now)}
+	for _, action := range []pb.RestoreStep_Action{
+		pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_RECORD_REPLACEMENT, pb.RestoreStep_ACTION_RELEASE,
+	} {
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.executeSeatStep(1, action, nil).Outcome)
+	}
+	for range 4 {
+		s.now = s.now.Add(pb.IdempotencyWindow - time.Minute)
+		require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, s.executeSeatStep(1, pb.RestoreStep_ACTION_CHECK_REPLAY, replayed).Failure.GetReason())
+		s.applyAll()
+		require.GreaterOrEqual(t, s.newLockingReader().Locks.ListUndoneWrites(keys.Range{})[0].ExpiryMicros, int64(s.now.Add(maxIdempotencyWindow)))
+	}
+}
+
+func TestOnlyTakeOverEndsRunThatHasClearedKeys(t *testing.T) {
+	s := newTestShard(t)
+	requireOutcome := func(expected pb.Outcome, runID uint64, action pb.RestoreStep_Action) {
+		require.Equal(t, expected, s.executeSeatStep(runID, action, nil).Outcome, "%v of run %d", action, runID)
+	}
+	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 1, pb.RestoreStep_ACTION_FENCE)
+	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 2, pb.RestoreStep_ACTION_FENCE)
+	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 2, pb.RestoreStep_ACTION_CLEAR)
+	requireOutcome(pb.Outcome_OUTCOME_CONFLICT, 3, pb.RestoreStep_ACTION_FENCE)
+	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 2, pb.RestoreStep_ACTION_MARK_LOADED)
+	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 3, pb.RestoreStep_ACTION_TAKE_OVER)
+	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 3, pb.RestoreStep_ACTION_FENCE)
+}
