@@ -12,6 +12,15 @@
 
 **Result.** The tester's script peaked at 285 MiB with a move for each shard, and at 268 MiB in a repair.
 
+Moves are as fast. Each figure is one run, in seconds, of four consecutive moves of 70,000 rows between idle processes on four cores. The command polls, so each move is rounded up to about 0.25 s.
+
+| Nodes and shards | Before | After |
+|---|---|---|
+| 4 GiB, one shard, rewritten | 4.6, 4.4 | 4.4, 4.4 |
+| 4 GiB, four at once, rewritten | 5.2, 4.7 | 4.4, 5.0 |
+| 4 GiB, four at once, copied | 6.8, 6.5, 4.2, 4.0, 4.3 | 4.6, 6.2, 3.7, 4.4, 4.2 |
+| 512 MiB, four at once, rewritten | 5.0, 4.8 | 4.5, 5.0 |
+
 **Tests.** internal/shard/snapshot/stream_memory_test.go and `TestRewrittenTablesFollowTheirLimit`.
 
 **Cost.** One field in the offer. On small nodes, concurrent streams write more and smaller tables, down to 0.6 MiB. A receiver of v0.5.0 ignores the window, so a sender can hold up to 24 MiB more for it. While streams start, their least shares can add to those that have yet to shrink, up to twice the limit.
