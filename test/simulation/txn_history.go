@@ -28,8 +28,6 @@ func isTxnKey(key []byte) bool {
 type TxnHistory struct {
 	cluster    *Cluster
 	operations []*TxnOperation
-	// graph is set by Cluster.Check.
-	graph *serialGraph
 }
 
 // TxnOperation is an Operation with a marker in each partition that it writes.
@@ -124,7 +122,6 @@ func (h *TxnHistory) checkOperations(final map[string]*pb.Record) {
 		}
 	}
 	graph.checkAcyclic()
-	h.graph = graph
 }
 
 // checkCounters requires each counter to be the sum of the increments whose markers records hold.

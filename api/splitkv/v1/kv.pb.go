@@ -320,8 +320,6 @@ const (
 	TxnResolution_KIND_FORGET TxnResolution_Kind = 3
 	// To the home: returns the version of the commit, or zero, and changes nothing.
 	TxnResolution_KIND_QUERY TxnResolution_Kind = 320
-	// To a participant: gives its intent a new version, and returns that, or zero if it has no intent.
-	TxnResolution_KIND_ORDER TxnResolution_Kind = 321
 )
 
 // Enum value maps for TxnResolution_Kind.
@@ -332,7 +330,6 @@ var (
 		2:   "KIND_RELEASE",
 		3:   "KIND_FORGET",
 		320: "KIND_QUERY",
-		321: "KIND_ORDER",
 	}
 	TxnResolution_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -340,7 +337,6 @@ var (
 		"KIND_RELEASE":     2,
 		"KIND_FORGET":      3,
 		"KIND_QUERY":       320,
-		"KIND_ORDER":       321,
 	}
 )
 
@@ -3974,8 +3970,6 @@ type Response struct {
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
 	// Only between nodes: that of a prepare's intent, or the one that a commit has missed.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,351,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
-	// Only between nodes: the prepare writes in a watched partition.
-	NeedsOrder bool `protobuf:"varint,56,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
 	// Only between nodes, in the stored result of an idempotency key: the attempt's home, if that is another partition.
 	TxnHome []byte `protobuf:"bytes,55,opt,name=txn_home,json=txnHome,proto3" json:"txn_home,omitempty"`
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
@@ -4207,13 +4201,6 @@ func (x *Response) GetCommitDeadlineMicros() int64 {
 		return x.CommitDeadlineMicros
 	}
 	return 0
-}
-
-func (x *Response) GetNeedsOrder() bool {
-	if x != nil {
-		return x.NeedsOrder
-	}
-	return false
 }
 
 func (x *Response) GetTxnHome() []byte {
@@ -5085,7 +5072,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"LockHolder\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
-	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xc6\x03\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xb5\x03\n" +
 	"\rTxnResolution\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.splitkv.v1.TxnResolution.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
@@ -5093,16 +5080,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\x12:\n" +
 	"\vcommit_time\x18\x05 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
 	"commitTime\x12:\n" +
-	"\rcommit_result\x18\x06 \x01(\v2\x15.splitkv.v1.TxnResultR\fcommitResult\"r\n" +
+	"\rcommit_result\x18\x06 \x01(\v2\x15.splitkv.v1.TxnResultR\fcommitResult\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
 	"\fKIND_RELEASE\x10\x02\x12\x0f\n" +
 	"\vKIND_FORGET\x10\x03\x12\x0f\n" +
 	"\n" +
-	"KIND_QUERY\x10\xc0\x02\x12\x0f\n" +
-	"\n" +
-	"KIND_ORDER\x10\xc1\x02\"\x9f\x01\n" +
+	"KIND_QUERY\x10\xc0\x02\"\x9f\x01\n" +
 	"\vCommitOrder\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x1b\n" +
 	"\tshard_end\x18\x02 \x01(\fR\bshardEnd\x12#\n" +
@@ -5269,7 +5254,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xe4\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xc3\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -5301,9 +5286,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
 	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x125\n" +
-	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12\x1f\n" +
-	"\vneeds_order\x188 \x01(\bR\n" +
-	"needsOrder\x12\x19\n" +
+	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12\x19\n" +
 	"\btxn_home\x187 \x01(\fR\atxnHome\x12(\n" +
 	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12;\n" +
 	"\vcommit_time\x18\xd2\x01 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +

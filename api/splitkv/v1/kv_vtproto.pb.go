@@ -1262,7 +1262,6 @@ func (m *Response) CloneVT() *Response {
 	r.Participant = m.Participant.CloneVT()
 	r.IntentBytes = m.IntentBytes
 	r.CommitDeadlineMicros = m.CommitDeadlineMicros
-	r.NeedsOrder = m.NeedsOrder
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.SpreadReads = m.SpreadReads
 	if rhs := m.Counters; rhs != nil {
@@ -3225,9 +3224,6 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if string(this.TxnHome) != string(that.TxnHome) {
-		return false
-	}
-	if this.NeedsOrder != that.NeedsOrder {
 		return false
 	}
 	if this.SpreadReads != that.SpreadReads {
@@ -6788,18 +6784,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.NeedsOrder {
-		i--
-		if m.NeedsOrder {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.TxnHome) > 0 {
 		i -= len(m.TxnHome)
 		copy(dAtA[i:], m.TxnHome)
@@ -8899,9 +8883,6 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.TxnHome)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.NeedsOrder {
-		n += 3
 	}
 	if m.SpreadReads {
 		n += 3
@@ -17829,26 +17810,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.TxnHome = []byte{}
 			}
 			iNdEx = postIndex
-		case 56:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsOrder", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NeedsOrder = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpreadReads", wireType)
@@ -28033,26 +27994,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TxnHome = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 56:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsOrder", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NeedsOrder = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpreadReads", wireType)

@@ -183,7 +183,7 @@ func CountRecordBytes(records []*Record) (byteCount int) {
 }
 
 func (r *TxnResolution) getFirstKey() []byte {
-	if r.Kind == TxnResolution_KIND_RELEASE || r.Kind == TxnResolution_KIND_ORDER {
+	if r.Kind == TxnResolution_KIND_RELEASE {
 		return r.Participant.GetKey()
 	}
 	return r.Attempt.GetHome()

@@ -57,7 +57,6 @@ type attempt struct {
 	refusal *pb.Failure
 	// hasDroppedRecords implies a refusal, and means that failed may not be the earliest conflict.
 	hasDroppedRecords bool
-	locksHome         bool
 }
 
 func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
@@ -70,9 +69,6 @@ func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
 	t.setCharge(t.byteCount)
 	for index := range t.iterateParticipants {
 		a.sendPrepare(index)
-	}
-	if a.locksHome = len(t.parts) > 1 && a.startTime < s.orderEndTime; a.locksHome {
-		a.sendPrepare(a.homeIndex)
 	}
 	a.advanceStage()
 }
@@ -89,7 +85,7 @@ func (a *attempt) sendPrepare(index int) {
 	prepare.Phase.AcceptsCommitDeadline = a.sender.lateCommits.acceptsDeadline(a.sender.Runtime.Elapsed()) &&
 		a.sender.GetClusterVersion().Allows(ids.FeatureCommitDeadlines)
 	request := &pb.Request{Txn: prepare}
-	if index == firstIndex && index != a.homeIndex {
+	if index == firstIndex {
 		prepare.Phase.ResultLock, request.Generation = a.newResultLock(), a.generation
 	}
 	a.sendPhase(request, func(response *pb.Response) { a.receivePrepared(index, response) })
@@ -140,8 +136,7 @@ func (a *attempt) recordFailure(index int, response *pb.Response) {
 }
 
 func (a *attempt) advanceStage() {
-	isPending := slices.Contains(a.prepared[:a.homeIndex], nil) || slices.Contains(a.prepared[a.homeIndex+1:], nil) ||
-		a.locksHome && a.prepared[a.homeIndex] == nil
+	isPending := slices.Contains(a.prepared[:a.homeIndex], nil) || slices.Contains(a.prepared[a.homeIndex+1:], nil)
 	// The head of a standing queue for a lock has always just expired, so none of them would commit. A prepare's own expiry leaves time for that.
 	hasWaitedForLocks := a.stage == stageWaiting && !isPending && !slices.ContainsFunc(a.prepared, isLocked)
 	switch {
@@ -155,46 +150,12 @@ func (a *attempt) advanceStage() {
 	case isPending:
 	case slices.ContainsFunc(a.prepared, isLocked):
 		a.waitForLocks()
-	case !slices.ContainsFunc(a.prepared, (*pb.Response).GetNeedsOrder):
-		a.startCommit()
-	case !a.locksHome:
-		a.locksHome, a.sender.orderEndTime = true, a.sender.Runtime.Elapsed()+time.Second
-		a.sendPrepare(a.homeIndex)
 	default:
-		a.sender.orderEndTime = a.sender.Runtime.Elapsed() + time.Second
-		a.orderIntents()
+		a.stage = stageCommitting
+		a.sender.Runtime.HitFailpoint("txn.commit.before")
+		phase := a.mergeResults(a.prepared)
+		a.sendCommit(a.homeIndex, phase, func(response *pb.Response) { a.receiveCommitted(phase.Participants, response) })
 	}
-}
-
-// orderIntents runs while the attempt holds all its locks. The new versions of its intents therefore follow the serial order.
-func (a *attempt) orderIntents() {
-	a.stage = stageCommitting
-	pendingCount, hasFailed := 1, false
-	countResponse := func() {
-		if pendingCount--; pendingCount == 0 && hasFailed {
-			a.restartTransaction(newRejection(admission.ExpiredFailure))
-		} else if pendingCount == 0 {
-			a.startCommit()
-		}
-	}
-	for index := range a.iterateParticipants {
-		if prepared := a.prepared[index]; prepared.NeedsOrder {
-			pendingCount++
-			order := &pb.TxnResolution{Kind: pb.TxnResolution_KIND_ORDER, Attempt: a.descriptor, Participant: &pb.TxnParticipant{Key: prepared.Participant.Key}}
-			a.sender.sendRequest(&pb.Request{Resolution: order}, responseHandler{receive: func(response *pb.Response) {
-				prepared.Version, hasFailed = response.Version, hasFailed || !isApplied(response) || response.Version == 0
-				countResponse()
-			}})
-		}
-	}
-	countResponse()
-}
-
-func (a *attempt) startCommit() {
-	a.stage = stageCommitting
-	a.sender.Runtime.HitFailpoint("txn.commit.before")
-	phase := a.mergeResults(a.prepared)
-	a.sendCommit(a.homeIndex, phase, func(response *pb.Response) { a.receiveCommitted(phase.Participants, response) })
 }
 
 func isLocked(response *pb.Response) bool { return response.GetFailure().IsLocked() }
@@ -212,7 +173,7 @@ func (a *attempt) waitForLocks() {
 }
 
 func (a *attempt) checkHome(interval time.Duration) {
-	if a.stage != stageWaiting || a.locksHome {
+	if a.stage != stageWaiting {
 		return
 	}
 	a.sendCheck(func(response *pb.Response) {
@@ -362,9 +323,7 @@ func (a *attempt) commitParts(participants []*pb.TxnParticipant, commit pb.TxnCo
 
 // abortParts releases the locks of an attempt that can no longer commit.
 func (a *attempt) abortParts() {
-	if a.stage = stageReleasing; a.locksHome {
-		a.abortPart(a.homeIndex)
-	}
+	a.stage = stageReleasing
 	for index := range a.iterateParticipants {
 		a.abortPart(index)
 	}

@@ -16,7 +16,7 @@ const smallRecordBytes = 16 << 10
 // summarizeResponse copies what an attempt needs of response, except for its records.
 func summarizeResponse(response *pb.Response) *pb.Response {
 	summary := &pb.Response{
-		NeedsOrder: response.NeedsOrder, Outcome: response.Outcome, Version: response.Version, Counters: response.Counters, CommitDeadlineMicros: response.CommitDeadlineMicros,
+		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters, CommitDeadlineMicros: response.CommitDeadlineMicros,
 		Participant: response.Participant.CloneVT(), Failure: response.Failure.CloneVT(), CommitTime: response.CommitTime.CloneVT(),
 	}
 	if summary.Failure != nil {

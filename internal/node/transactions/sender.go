@@ -18,8 +18,6 @@ type sender struct {
 	isSilentHome map[ids.ShardID]bool
 	lateCommits  lateCommits
 	keyUses      keyUseTable
-	// Until orderEndTime, attempts expect a watched partition, and so lock their homes at once.
-	orderEndTime time.Duration
 	requests     []*pb.Request
 	handlers     []responseHandler
 }

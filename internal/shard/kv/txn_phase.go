@@ -45,18 +45,6 @@ func (e *Evaluator) evaluatePhase(write *Write, response *pb.Response) {
 		}
 		return
 	}
-	if own := e.txns.FindIntent(write.getFirstKey(), phase.Attempt.ID()); own != nil && phase.Kind == pb.TxnPhase_KIND_COMMIT {
-		release := &statepb.TxnChange{Release: txntable.NewReference(phase.Attempt, write.getFirstKey())}
-		e.txns.ApplyChange(release)
-		defer func() {
-			if response.Outcome == pb.Outcome_OUTCOME_APPLIED {
-				e.entry.addTxnChange(release)
-				e.resumeWaitingReleases(write.getFirstKey())
-			} else {
-				e.txns.ApplyChange(&statepb.TxnChange{Intent: own})
-			}
-		}()
-	}
 	if failure := e.checkAttempt(write); failure != nil {
 		if setRejection(failure, response); isAbort(failure) {
 			response.TxnState = pb.TxnState_TXN_STATE_ABORTED
@@ -174,7 +162,7 @@ func (e *Evaluator) lockStaged(write *Write, reservations map[int]*statepb.TxnLo
 	response.Version, response.Participant = intent.Version, txntable.DescribeHolder(intent).Participant
 	response.CommitDeadlineMicros, response.CommitTime = intent.CommitDeadlineMicros, e.newCommitTime(write, response.Participant.HasTtl)
 	intent.TtlBaseMicros = response.CommitTime.GetTtlBaseMicros()
-	response.IntentBytes, response.NeedsOrder = uint32(intent.SizeVT()), write.isPartitionWatched && write.changesRecords()
+	response.IntentBytes = uint32(intent.SizeVT())
 	e.logTxnChange(&statepb.TxnChange{Intent: intent})
 }
 

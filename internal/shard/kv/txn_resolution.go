@@ -24,14 +24,6 @@ func (e *Evaluator) evaluateResolution(write *Write, response *pb.Response) {
 		response.SetCommit(decision.GetCommit())
 	case pb.TxnResolution_KIND_QUERY:
 		response.SetCommit(e.txns.FindDecision(attempt.ID()).GetCommit())
-	case pb.TxnResolution_KIND_ORDER:
-		if intent := e.txns.FindIntent(resolution.Participant.Key, attempt.ID()); intent != nil {
-			ordered := intent.CloneVT()
-			ordered.Version = uint64(e.assignVersion())
-			ordered.UnansweredVersionCount, response.Version = ordered.Version-1-uint64(e.answeredVersion), ordered.Version
-			e.logTxnChange(&statepb.TxnChange{Release: txntable.NewReference(attempt, resolution.Participant.Key)})
-			e.logTxnChange(&statepb.TxnChange{Intent: ordered})
-		}
 	case pb.TxnResolution_KIND_RELEASE:
 		e.evaluateRelease(write, response)
 	default:
