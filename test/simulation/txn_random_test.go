@@ -36,6 +36,20 @@ func TestTransactionsUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// Reservations of the earlier version meet attempts whose homes are their counters, and retries cross the upgrade.
+func TestTransactionsThroughUpgradeUnderRandomFaults(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, seed uint64) {
+		options := drawOptions(seed)
+		options.InitialVersion, options.Automation = ids.ClusterVersion3, true
+		c := NewCluster(t, options)
+		c.StartTxnWorkload()
+		c.scheduleUpgrades(faultDuration / 4)
+		injectRandomFaults(c)
+		healAndCheckTransactions(t, c)
+		require.Equal(t, ids.MaxClusterVersion, c.waitForRunningMachine().Node().Directory().GetClusterVersion())
+	})
+}
+
 func healAndCheckTransactions(t *testing.T, c *Cluster) {
 	c.Heal()
 	c.recoverCluster()
