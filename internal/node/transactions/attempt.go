@@ -137,14 +137,15 @@ func (a *attempt) recordFailure(index int, response *pb.Response) {
 
 func (a *attempt) advanceStage() {
 	isPending := slices.Contains(a.prepared[:a.homeIndex], nil) || slices.Contains(a.prepared[a.homeIndex+1:], nil)
-	// The head of a standing queue for a lock has always just expired, so none of them would commit. A prepare's own expiry leaves time for that.
-	hasWaitedForLocks := a.stage == stageWaiting && !isPending && !slices.ContainsFunc(a.prepared, isLocked)
+	// The head of a standing queue, for a lock or a window, has always just expired, so none of them would commit.
+	// The expiry of a prepare that has waited for a lock leaves time for the commit.
+	mayCommitLate := !isPending && !slices.ContainsFunc(a.prepared, isLocked) && (a.stage == stageWaiting || a.hasTimeToCommit())
 	switch {
 	case isPending && a.stage == stageTrying:
 	case a.failed != nil && !a.hasDroppedRecords:
 		a.abortParts()
 		a.reportFailure()
-	case a.refusal != nil || a.isExpired() && !hasWaitedForLocks:
+	case a.refusal != nil || a.isExpired() && !mayCommitLate:
 		a.abortParts()
 		a.setAnswer(newRejection(cmp.Or(a.refusal, admission.ExpiredFailure)))
 	case isPending:
@@ -161,6 +162,12 @@ func (a *attempt) advanceStage() {
 func isLocked(response *pb.Response) bool { return response.GetFailure().IsLocked() }
 
 func (a *attempt) isExpired() bool { return a.sender.Runtime.Elapsed() > a.deadline.GetExpiry() }
+
+// hasTimeToCommit reports whether the caller waits for as long again as the attempt has taken.
+func (a *attempt) hasTimeToCommit() bool {
+	now := a.sender.Runtime.Elapsed()
+	return a.deadline.Arrival+a.deadline.Timeout-now > now-a.startTime
+}
 
 func (a *attempt) waitForLocks() {
 	a.stage = stageWaiting

@@ -216,3 +216,19 @@ func TestKeptValuesPastTheirLimitAreInvalid(t *testing.T) {
 	require.Equal(t, pb.Failure_REASON_INVALID, n.runTxn(newMutations(pb.Mutation_KIND_SET_TTL, 40, 0)).Failure.GetReason())
 	require.True(t, isApplied(n.runTxn(newMutations(pb.Mutation_KIND_SET_TTL, 16, 0))))
 }
+
+// The prepare answers after the transaction's expiry, as it does behind a standing queue.
+func TestPreparedAttemptCommitsWhileItsCallerHasTime(t *testing.T) {
+	for remainingMs, expected := range map[uint32]pb.Outcome{10_000: pb.Outcome_OUTCOME_APPLIED, 4000: pb.Outcome_OUTCOME_REJECTED} {
+		n, outcome := newTestNode(t), pb.Outcome_OUTCOME_UNSPECIFIED
+		s := n.service.Coordinator.sender
+		s.Execute = func(requests []*pb.Request, responder Responder) {
+			s.Execute = n.executeRequests
+			s.postAfter(admission.MaxWait+100*time.Millisecond, func() { n.executeRequests(requests, responder) })
+		}
+		request := &pb.Request{Txn: newMutations(pb.Mutation_KIND_PUT, 2, 0), RemainingMs: remainingMs}
+		n.service.Coordinator.TakeRequests([]*pb.Request{request}, responderFunc(func(response *pb.Response) { outcome = response.Outcome }))
+		n.scheduler.RunFor(2 * admission.MaxWait)
+		require.Equal(t, expected, outcome, "remaining_ms %d", remainingMs)
+	}
+}
