@@ -64,3 +64,27 @@ The model that fixed HANG-65 checked whether its tools help, and built nothing. 
 | The home aborts a commit that has read anything newer than its prepare | Every checkout on a hot counter in the home would abort |
 
 So an exact order costs one of three documented promises: thousands of checkouts a second on a watched counter, the same on a counter in the home, or a checkout in two commits without a wait for clocks.
+
+## A second attempt: the home locks too
+
+A fourth model built the second option of the first table, in the commit "Try an exact order in watches, with a lock in the home". An attempt with a watched partition also prepares its home. With all its locks held, it gives its watched intents new versions, and then commits. Releases follow those versions, as they do today.
+
+That commit also has a checker, which adds each partition's order of events to the simulation's dependency graph. In 60 runs without faults, of about 80 contending transactions each, **11 contradicted the serial order before, and none after.** So the bug is not rare under contention, and the design is exact.
+
+`bench onsale --local-nodes 3 --freeze-automation --connections 16 --shard-size 16MiB --duration 6s --no-split --base-rate 500 --rate 2500 --watchers 1024`, on tmpfs and three cores of a shared machine. The builds alternated.
+
+| Further flags | Build | Applied a second | Failed | Write p50 (ms) | Servers' us a write |
+|---|---|---|---|---|---|
+| `--mix checkout` | unchanged | 2,503, 2,511, 2,489 | 0 | 8.0, 7.9, 8.5 | 458, 452, 476 |
+| | exact | 2,492, 2,511, 2,441 | 0 | 9.0, 11.4, 19.1 | 623, 669, 783 |
+| | new versions, but no lock in the home | 2,476, 2,513, 2,560 | 0 | 9.2, 9.3, 10.9 | 566, 565, 566 |
+| `--mix checkout-one-counter --request-timeout 2s` | unchanged | 2,489, 2,477, 2,456 | 0 | 3.2, 3.2, 4.7 | 636, 644, 682 |
+| | exact | **60, 56, 44** | about 11,800 | 1,600 | over 35,000 |
+| | new versions, but no lock in the home | 2,516, 2,468, 1,923 | 0, 0, 2,068 | 7.3, 8.3, 13.2 | 640, 652, 734 |
+
+The exact design costs a watched checkout 35 to 65% more CPU, which could be paid. But [a hot counter is in the home](home-of-a-counter.md), so any reader of a seat map would stop a sale of general admission. It was undone. Without the home's lock the order is not exact, since a commit can still read what a later intent's transaction wrote there.
+
+**Left to try.** Neither was built.
+
+- Lock the home only if none of its keys is frequent. That would leave the bug to transactions with a hot key, at the cost above for all other watched ones. The promise would then depend on a node's estimate.
+- Let the home take one lock for a batch of commits, send their new versions in the batch's order, and then commit them all. That keeps the counter's rate, but takes four commits for each checkout. Reads of the counter wait for the batches, and an outage of one watched shard stalls it.

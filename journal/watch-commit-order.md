@@ -139,5 +139,21 @@ The node still repeats it, so nothing depends on that memory. A reservation now 
 
 Starved cores still collapse. With this section's first command at 2,500/s for 20 s, three clusters side by side on six crowded cores applied 415, 483 and 389/s before, 241, 606 and 899/s after, and 1,489, 1,190 and 1,533/s after without a watcher.
 
+### Attempts that expired at the head of the queue
+
+A later model counted each leader's steps during a collapse. Waits for the order and queries were again a tenth of them. But up to two thirds of the applied prepares were released as aborted, watched or not. Their transactions had waited in the coordinator's window, and had just expired when their prepares answered. Such an attempt now commits if its caller waits for as long again as it has taken (`TestPreparedAttemptCommitsWhileItsCallerHasTime`).
+
+This section's first command at 3,500/s for 20 s, with each cluster and its driver on one core, and three side by side. It offers about 64,000 checkouts, and these applied:
+
+| Build | Without a watcher | With one |
+|---|---|---|
+| 74ba1b09 | 26,251, 38,587, 39,635 | 6,187, 9,388, 11,139 |
+| [The counter as the home](home-of-a-counter.md) | 44,179, 45,004, 57,999 | 11,297, 24,285, 29,045 |
+| And this change | 58,315, 58,603, 60,312 | 13,098, 20,873, 32,721 |
+
+So this change helps without a watcher, and shows no gain with one. There, 272 to 6,384 writes ended as unknown, against 439 to 4,388. At 2,500/s, the counter as the home was worse with a watcher: 23,489, 25,205 and 27,853 against 28,787, 29,704 and 33,129, while both served all 46,000 without one.
+
+WATCH-4 stays open, although the counter has no locks any more. The watched section's seats do, and the watcher's process shares the core. Commits that had missed their deadline were up to a fifth of all in the collapse. What tips it was not found.
+
 A dead coordinator's intents made every later release ask their homes until the sweeper came, after 4 to 5 s. A query that finds a settled intent undecided now aborts it, from 1.5 s on
 (`TestWriteRemovesAbandonedIntentOfWatchedPartitionOnceItHasSettled`).
