@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
@@ -27,6 +28,10 @@ func (d *dispatcher) sendAttempt(call *call, now time.Duration) {
 		return
 	}
 	connection := d.connections[node.Index]
+	if d.isTooLateForNode(call, node, now) {
+		d.finishCall(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: nodeTooSlow})
+		return
+	}
 	if !d.claimRoom(call, connection, now) {
 		return
 	}
@@ -46,6 +51,16 @@ func (d *dispatcher) sendAttempt(call *call, now time.Duration) {
 	}
 	d.effects.addAttempt(call)
 	d.scheduleAttemptCheck(call, now)
+}
+
+var nodeTooSlow = &pb.Failure{
+	Reason: ReasonOverloaded, RetryDelayMs: admission.RetryDelayMs, Message: "the node is saturated, and would not answer within the rest of the write's timeout",
+}
+
+// isTooLateForNode reports whether a write that has waited, and can still be rejected, would end as unknown on a saturated node.
+func (d *dispatcher) isTooLateForNode(call *call, node *nodeselect.Node, now time.Duration) bool {
+	return now-call.start > d.config.AttemptTimeout && node.EstimateResponseTime(now) > call.deadline-now &&
+		call.Request.IsWrite() && !call.retry.IsInDoubt() && !d.config.NaiveRetries
 }
 
 func (d *dispatcher) getAttemptDeadline(call *call) time.Duration {

@@ -32,6 +32,10 @@ const (
 	closeTimeoutFactor = 4
 	// Pings would be a third of a saturated node's frames. While it answers, it gets one in saturatedPingFactor times AttemptTimeout.
 	saturatedPingFactor = 2
+	// A starved node's connection is closed only after starvedCloseFactor times AttemptTimeout, by when its attempts have timed out.
+	starvedCloseFactor = LiveTimeoutFactor + 2
+	// A response takes up to latenessFactor times as long as a ping, because it also waits for credit, a forward and a commit.
+	latenessFactor = 3
 	// A backoff doubles up to maxDoublings times, until backoffMemory has passed without an event.
 	maxDoublings  = 3
 	backoffMemory = 30 * time.Second
@@ -73,6 +77,12 @@ type pathState struct {
 	queueingDelay time.Duration
 	// hasPromptAlternative says that the ping that overtook this one met no queue.
 	isOvertaken, hasPromptAlternative bool
+	// alternativeRoundTrip is that of the same ping.
+	alternativeRoundTrip time.Duration
+	// retransmittedCount is that of the last sample before the unanswered ping.
+	retransmittedCount uint32
+	// isSaturated is that of the last sample.
+	isSaturated bool
 }
 
 // pathWatcher schedules the checks of all connections.
@@ -193,8 +203,10 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 		}
 		return action
 	}
-	path.lastCheckTime, path.queueingDelay = now, sample.QueueingDelay
-	path.loss.addSample(sample.Segments, now)
+	path.lastCheckTime, path.queueingDelay, path.isSaturated = now, sample.QueueingDelay, sample.IsNodeSaturated
+	if path.loss.addSample(sample.Segments, now); path.pingTime == 0 {
+		path.retransmittedCount = sample.Segments.RetransmittedCount
+	}
 	switch {
 	case path.pingTime == 0 && sample.IsNodeSaturated && !s.isSilent(path, now) && now-path.pongTime < saturatedPingFactor*s.options.AttemptTimeout:
 		path.nextPingTime = path.silenceStart + 2*delay
@@ -207,7 +219,8 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 	case sample.IsTransferring:
 		path.silenceStart = now
 	}
-	if now-path.silenceStart >= s.getCloseTimeout(node, now) {
+	if silence := now - path.silenceStart; silence >= s.getCloseTimeout(node, now) &&
+		(silence >= starvedCloseFactor*s.options.AttemptTimeout || !s.isStarvedWithoutAlternative(path, sample)) {
 		node.closures.recordEvent(now)
 		return PathAction{MustClose: true}
 	}
@@ -223,9 +236,17 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 	}
 	// A slow or lossy link is never silent for long, and its pings get through in the end.
 	isCheap := (node.isImpaired(now) || s.isBusy()) && path.hasPromptAlternative && unansweredCount <= maxCheapRepeatCount
-	action.MayRepeat = path.isOvertaken && (isCheap || isPingLate && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout))
+	action.MayRepeat = path.isOvertaken && !s.isStarvedWithoutAlternative(path, sample) &&
+		(isCheap || isPingLate && (s.isSilent(path, now) || now-path.pingTime >= s.options.AttemptTimeout))
 	path.isOvertaken = path.isOvertaken && node.IsAwaitingPong() // Only a pong would clear it.
 	return action
+}
+
+// isStarvedWithoutAlternative reports whether a node has said that it lacks CPU, its kernel still acknowledges every segment,
+// and no other node answers much sooner. A repeat would only leave the write in doubt, and add to the overload.
+func (s *Selector) isStarvedWithoutAlternative(path *pathState, sample PathSample) bool {
+	return sample.IsNodeSaturated && sample.Segments.SentCount > 0 && sample.Segments.RetransmittedCount == path.retransmittedCount &&
+		(!path.isOvertaken || !path.hasPromptAlternative && path.alternativeRoundTrip >= 2*s.GetPingDelay())
 }
 
 func (s *Selector) isSilent(path *pathState, now time.Duration) bool {
@@ -257,7 +278,7 @@ func (s *Selector) comparePaths(suspect *Node, now time.Duration) *Node {
 		case node == suspect.getPrimary(), node.isBypassed(now) && !isSilent:
 		case other.pongTime-other.roundTrip >= path.pingTime:
 			if isPending = true; now-path.pingTime >= delay+max(delay, other.roundTrip*5/4) {
-				path.hasPromptAlternative = other.roundTrip < delay
+				path.hasPromptAlternative, path.alternativeRoundTrip = other.roundTrip < delay, other.roundTrip
 				s.leavePath(suspect, now)
 				return nil
 			}
@@ -289,6 +310,19 @@ func (s *Selector) leavePath(node *Node, now time.Duration) {
 
 // IsAwaitingPong reports whether a ping of n is unanswered.
 func (n *Node) IsAwaitingPong() bool { return n.path.pingTime != 0 }
+
+// EstimateResponseTime returns how long n may take to answer a request, judged by its unanswered ping or a recent one.
+// It is zero unless n has said that it lacks CPU.
+func (n *Node) EstimateResponseTime(now time.Duration) time.Duration {
+	if !n.path.isSaturated {
+		return 0
+	}
+	lateness := n.path.roundTrip - (now-n.path.pongTime)/2
+	if n.IsAwaitingPong() {
+		lateness = max(lateness, now-n.path.pingTime)
+	}
+	return latenessFactor * max(lateness, 0)
+}
 
 // IsAwaitingResponse reports whether any request, query or ping of n is unanswered.
 func (n *Node) IsAwaitingResponse() bool { return n.path.answeredCount != n.path.sentCount }

@@ -173,3 +173,18 @@ func TestSaturatedNodeIsLeftOnceItFallsSilent(t *testing.T) {
 	require.Positive(t, run.leaveTime)
 	require.LessOrEqual(t, run.leaveTime, 510*time.Millisecond)
 }
+
+func TestStarvedNodeKeepsItsRequestsUnlessItIsDeadOrAnotherIsPrompt(t *testing.T) {
+	starved := pathCase{firstRoundTrip: time.Hour, otherRoundTrip: 600 * time.Millisecond, sample: PathSample{IsNodeSaturated: true}}
+	run := starved.run(t, time.Minute)
+	require.Zero(t, run.repeatCount)
+	require.InDelta(t, starvedCloseFactor*time.Second, run.closeTime, float64(300*time.Millisecond))
+
+	dead, besidePrompt := starved, starved
+	dead.lossShare, besidePrompt.otherRoundTrip = 0.1, 200*time.Millisecond
+	for _, other := range []pathCase{dead, besidePrompt} {
+		run = other.run(t, time.Minute)
+		require.Positive(t, run.repeatCount)
+		require.InDelta(t, closeTimeoutFactor*time.Second, run.closeTime, float64(300*time.Millisecond))
+	}
+}
