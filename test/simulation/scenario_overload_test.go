@@ -36,7 +36,7 @@ func (s *scenario) limitSharedCore(m *Machine, processCount int) (undo func()) {
 		return false
 	})
 	cancel := s.OnEachFailpoint(m, "fetch.after", func(m *Machine, _ string) {
-		for busyUntil > s.Elapsed()+20*time.Millisecond && m.running.process.Sleep(time.Millisecond) {
+		for busyUntil > s.Elapsed()+20*time.Millisecond && m.running != nil && m.running.process.Sleep(time.Millisecond) {
 			continue
 		}
 	})
