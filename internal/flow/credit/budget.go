@@ -12,12 +12,14 @@
 package credit
 
 import (
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
@@ -58,6 +60,7 @@ type Budget struct {
 	shardCosts             map[ids.ShardID]int
 	busiestCost, totalCost int
 	minTransits            map[ids.NodeID]*signals.RecentMinimum
+	slowReplies            map[flowID]slowReply
 	// meanWait weights each source's wait by itself, so that those without a backlog do not count.
 	meanWait, divisionTime time.Duration
 }
@@ -67,12 +70,24 @@ type demand struct {
 	wait time.Duration
 }
 
+type flowID struct {
+	source Source
+	class  admission.Class
+}
+
+// slowReply is a flow's last reply whose latency exceeded its target. latencyRatio is the target divided by that latency.
+type slowReply struct {
+	time         time.Duration
+	latencyRatio float64
+}
+
 // GrantCredit returns the credit of the sample's flow, which is positive.
 func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.demands == nil {
 		b.demands, b.shareCost, b.minTransits = map[Source]demand{}, reserveCost, map[ids.NodeID]*signals.RecentMinimum{}
+		b.slowReplies = map[flowID]slowReply{}
 	}
 	previous := b.demands[sample.Source]
 	b.demands[sample.Source] = demand{max(previous.cost, sample.InFlightCost, 1), max(previous.wait, sample.SenderWait)}
@@ -83,7 +98,7 @@ func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 	// By Little's law, the flow's rate is InFlightCost/latency.
 	latency := sample.getLatency()
 	targetLatency := sample.getTargetLatency(b.updateMinTransit(&sample, now), max(b.totalCost, sample.InFlightCost, 1))
-	factor := sample.ServedShare * min(float64(targetLatency)/float64(latency), maxGrowthFactor)
+	factor := sample.ServedShare * min(b.boundLatencyRatio(&sample, float64(targetLatency)/float64(latency), now), maxGrowthFactor)
 	if latency > targetLatency {
 		b.queueEnd.Store(int64(now + queueMemory))
 	} else if !b.HasQueue(now) { // The requests were late before they arrived. Less credit would make more of them late.
@@ -104,6 +119,19 @@ func (b *Budget) GrantCredit(sample Sample, now time.Duration) int {
 		return max(cost, int(sample.ServedShare*burstCost))
 	}
 	return cost
+}
+
+// boundLatencyRatio lowers latencyRatio to that of a slow reply in the same batch. The last forward of a batch has the
+// most in flight and the least latency, so it would overstate the flow's rate, and its credit is the one that stays.
+func (b *Budget) boundLatencyRatio(sample *Sample, latencyRatio float64, now time.Duration) float64 {
+	id := flowID{sample.Source, sample.Class}
+	if slow, exists := b.slowReplies[id]; exists && now-slow.time < batchingDelay && slow.latencyRatio <= latencyRatio {
+		return slow.latencyRatio
+	}
+	if latencyRatio < 1 {
+		b.slowReplies[id] = slowReply{now, latencyRatio}
+	}
+	return latencyRatio
 }
 
 // HasQueue reports whether requests have lately queued in the node. Otherwise, they wait in their senders only while credits grow.
@@ -153,4 +181,5 @@ func (b *Budget) divideReserve(now time.Duration) {
 	b.shareCost = min(max(reserveCost*highestCost/totalCost, 1), maxGrowthFactor*b.shareCost)
 	b.meanWait, b.divisionTime = time.Duration(totalSquaredMs/max(totalMs, 1))*time.Millisecond, now
 	clear(b.demands)
+	maps.DeleteFunc(b.slowReplies, func(_ flowID, slow slowReply) bool { return now-slow.time >= batchingDelay })
 }

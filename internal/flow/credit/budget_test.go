@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // runBackloggedFlows lets flows that always use their credits take roundCount round trips through a node
@@ -107,4 +108,19 @@ func TestLateRequestsLowerCreditOnlyBesideAQueue(t *testing.T) {
 	budget.GrantCredit(Sample{InFlightCost: 3000, ServedShare: 1, Residence: time.Second}, time.Hour)
 	require.Equal(t, reserveCost, budget.GrantCredit(late, time.Hour))
 	require.False(t, budget.HasQueue(time.Hour+queueMemory))
+}
+
+func TestLastReplyOfSlowBatchRaisesNoCredit(t *testing.T) {
+	var budget Budget
+	const now, roundDuration = time.Second, 25 * time.Millisecond
+	grantCredit := func(class admission.Class, inFlightCost int, latency, now time.Duration) int {
+		return budget.GrantCredit(Sample{
+			Class: class, InFlightCost: inFlightCost, ServedShare: 1, Residence: latency, Service: Service{RoundDuration: roundDuration},
+		}, now)
+	}
+	const inFlightCost, shortLatency = 2000, 50 * time.Millisecond
+	grantCredit(admission.SmallWrites, 500, 300*time.Millisecond, now)
+	require.Less(t, grantCredit(admission.SmallWrites, inFlightCost, shortLatency, now+time.Millisecond), inFlightCost)
+	require.Greater(t, grantCredit(admission.CheapReads, inFlightCost, shortLatency, now+time.Millisecond), 2*inFlightCost, "another flow")
+	require.Greater(t, grantCredit(admission.SmallWrites, inFlightCost, shortLatency, now+roundDuration), 2*inFlightCost, "the next batch")
 }

@@ -1,6 +1,10 @@
 package credit
 
-import "time"
+import (
+	"time"
+
+	"github.com/finchline/splitkv/internal/flow/admission"
+)
 
 const (
 	// batchingDelay covers the spacing of entries and frames, which exceeds the commit time of a fast disk.
@@ -35,6 +39,7 @@ type Service struct {
 // Sample describes requests of one flow that are being answered.
 type Sample struct {
 	Source Source
+	Class  admission.Class
 	Service
 	// InFlightCost is what the flow had in flight when it sent them.
 	InFlightCost int

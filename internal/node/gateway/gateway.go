@@ -239,13 +239,24 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
 	transit := admission.MeasureTransit(ids.Timestamp(message.ClockMicros), ids.Timestamp(g.Runtime.Elapsed().Microseconds()))
 	if message.InFlightCost > 0 && len(message.Requests) > 0 {
-		collector.prepareGrant(message, len(requests.FlatWrites) > 0 || requests.Messages[0].IsWrite(), transit)
+		collector.prepareGrant(message, getFlowClass(requests), transit)
 	}
 	senderDelay := admission.GetSenderDelay(time.Duration(message.WaitMs)*time.Millisecond, transit)
 	g.execute(requests, origin{
 		responder: collector, isSystem: message.System, forwarder: from, mayRelay: message.MayRelayRequests, senderDelay: senderDelay,
 		isUncongested: !g.credits.HasQueue(g.Runtime.Elapsed()),
 	}, transit)
+}
+
+// getFlowClass returns the class of a forward with credit, whose requests all have the same.
+func getFlowClass(requests kv.RequestBatch) admission.Class {
+	if len(requests.FlatWrites) > 0 {
+		write := requests.FlatWrites[0].Write
+		_, _, isInDoubt := write.GetAttempt()
+		return admission.GetWriteClass(replica.EstimateSize(write)).ForAttempt(isInDoubt)
+	}
+	request := requests.Messages[0]
+	return admission.GetClass(request, replica.EstimateSize(request)).ForAttempt(request.WriteID().GetInDoubt())
 }
 
 // ReceiveReply handles the answer to a forward.

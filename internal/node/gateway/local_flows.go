@@ -61,7 +61,7 @@ func (f *forwarder) trackLocalCalls(local *replica.Replica, next batch, now time
 		pending := &localForward{forwarder: f, local: local, flow: next.flow, time: now, callCount: count}
 		pending.pendingCount.Store(int32(count))
 		pending.sample = credit.Sample{
-			Source: credit.Source{Sender: next.flow.node, Shard: next.flow.shard}, InFlightCost: next.inFlightCost,
+			Source: credit.Source{Sender: next.flow.node, Shard: next.flow.shard}, Class: next.flow.class, InFlightCost: next.inFlightCost,
 			SenderWait: now - deadline.Arrival, Timeout: time.Duration(deadline.GetRemainingMs(now)) * time.Millisecond,
 		}
 		for index, element := range calls[:count] {

@@ -31,7 +31,6 @@ type replyCollector struct {
 	id      uint64
 	// local is the replica that grants credit. It is nil if the forward took none.
 	local   *replica.Replica
-	isWrite bool
 	sample  credit.Sample
 	arrival time.Duration
 
@@ -101,15 +100,15 @@ func (c *replyCollector) flushLocked() {
 }
 
 // prepareGrant takes a forward with credit, and reports its sender's backlog to the shard.
-func (c *replyCollector) prepareGrant(message *peerpb.Forward, isWrite bool, transit time.Duration) {
+func (c *replyCollector) prepareGrant(message *peerpb.Forward, class admission.Class, transit time.Duration) {
 	shard := ids.ShardID(message.ShardId)
 	if c.local = c.gateway.GetReplica(shard); c.local == nil {
 		return
 	}
 	c.local.CountWithheld(int(message.OfferedCount) - len(message.Requests))
-	c.arrival, c.isWrite = c.gateway.Runtime.Elapsed(), isWrite
+	c.arrival = c.gateway.Runtime.Elapsed()
 	c.sample = credit.Sample{
-		Source: credit.Source{Sender: c.to, Shard: shard}, InFlightCost: int(message.InFlightCost), Transit: transit,
+		Source: credit.Source{Sender: c.to, Shard: shard}, Class: class, InFlightCost: int(message.InFlightCost), Transit: transit,
 		SenderWait: time.Duration(message.WaitMs) * time.Millisecond, Timeout: readTimeout(message.Requests[0]),
 	}
 }
@@ -120,7 +119,7 @@ func (c *replyCollector) grantCredit(requestCount int) uint32 {
 	}
 	now := c.gateway.Runtime.Elapsed()
 	c.sample.Residence, c.sample.ServedShare = now-c.arrival, 1-float64(c.refusalCount)/float64(requestCount)
-	c.sample.Service, c.sample.LateShare = c.local.GetService(c.isWrite), float64(c.lateCount)/float64(requestCount)
+	c.sample.Service, c.sample.LateShare = c.local.GetService(c.sample.Class.IsWrite()), float64(c.lateCount)/float64(requestCount)
 	return uint32(c.gateway.credits.GrantCredit(c.sample, now))
 }
 
