@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -136,4 +137,32 @@ func runSlowFollowerScenarios(t *testing.T, lag time.Duration, options ...scenar
 		s.Nil(s.findPacket(appends.from(slow)))
 		s.NotNil(s.findPacket(appends.from(prompt)))
 	}, options...)
+}
+
+func TestAppointedLeaderKeepsForwardThatPrecedesItsCutover(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		_, release := s.prepareSplit()
+		s.RunFor(time.Second) // The system shard first records the split.
+		resumeFollower, resumeOther := s.follower.Stall("apply.before"), s.other.Stall("apply.before")
+		release()
+		s.WaitUntil("the leader has the children's routes", func() bool {
+			return s.leader.Node().Routes().Lookup([]byte(rightKey)).Shard.Id != s.parentID
+		})
+		forwardCount := 0
+		s.Network.Drop(func(p *Packet) bool {
+			if p.Message.Forward != nil && bytes.Contains(p.data, []byte("#scripted")) {
+				forwardCount++
+			}
+			return false
+		})
+		writes := []*Operation{s.sendOnce(s.leader, NewPut(leftKey, "1")), s.sendOnce(s.leader, NewPut(rightKey, "1"))}
+		s.WaitUntil("a write is forwarded", func() bool { return forwardCount > 0 })
+		s.RunFor(10 * time.Millisecond)
+		resumeFollower()
+		resumeOther()
+		for _, write := range writes {
+			s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+		}
+		s.Equal(1, forwardCount, "one of the two children has its leader on another node")
+	}, withUniformDisks)
 }

@@ -219,7 +219,7 @@ func (s *scenario) requireUndecided(operation *Operation, duration time.Duration
 
 func (s *scenario) requireWritePause(limit time.Duration) {
 	pause, slowest := s.History.MeasureWritePause()
-	s.LessOrEqual(pause, limit, "slowest write: %v", slowest)
+	s.LessOrEqual(pause, limit, "slowest write: %.1000v", slowest)
 }
 
 // Commands.

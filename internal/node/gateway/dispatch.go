@@ -7,6 +7,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -87,7 +88,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			c.fail(pb.Outcome_OUTCOME_REJECTED, isolated)
 		case now-c.arrival >= probeInterval && g.forwarder.isUnreachable(c, route):
 			c.fail(pb.Outcome_OUTCOME_REJECTED, unreachable)
-		case expectsLeader && now-c.arrival < electionWait, isFirstLeader && now-c.arrival-c.creditWait < holdTimeout:
+		case (expectsLeader || c.isAheadOf(route)) && now-c.arrival < electionWait, isFirstLeader && now-c.arrival-c.creditWait < holdTimeout:
 			waiting = append(waiting, c)
 		case c.mustReturn && expectsLeader: // the response must name the successor
 			waiting = append(waiting, c)
@@ -109,6 +110,13 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		}
 	}
 	g.waiting.add(waiting, g.waiting.changeCount.Load() != changeCount)
+}
+
+// isAheadOf reports whether another node has forwarded the call to this one as the leader under a newer route.
+// That node has applied a cutover first, so returning the call would only cost a round trip.
+func (c *call) isAheadOf(route *pb.Route) bool {
+	return c.forwarder != 0 && c.Generation != nodeselect.UnknownGeneration && c.Generation > route.GetShard().GetGeneration() &&
+		!c.message.GetToFollower()
 }
 
 // submitCalls passes calls to their leader on this node.
