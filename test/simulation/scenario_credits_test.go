@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // In these tests, the latency does not depend on the load, so no write should wait for credit.
@@ -58,4 +59,23 @@ func TestSlowFetchesLeaveNoBacklogInGateways(t *testing.T) {
 		defer s.OnEachFailpoint(s.leader, "fetch.after", func(m *Machine, _ string) { m.running.process.Sleep(fetchDuration) })()
 		s.requireNoBacklog(s.startSurge(writesPerSecond, 10*time.Second), writesPerSecond, 3*fetchDuration)
 	}, withUniformDisks)
+}
+
+// A write with a TTL takes up to five round trips of 40 ms here: the forward's, and a wait and a round for both the time and its entry.
+func TestKnownBugIdleLeaderAcrossZonesRejectsWritesWithTTL(t *testing.T) {
+	t.Parallel()
+	const writesPerSecond, timeout, maxSeedCount = 16_000, 250 * time.Millisecond, 12
+	var rejectedCount int
+	for seed := *firstSeed; seed < *firstSeed+maxSeedCount && rejectedCount == 0; seed++ {
+		s := newScenario(t, seed, []scenarioOption{withUniformDisks})
+		s.delayAllLinks(20 * time.Millisecond)
+		s.RunFor(10 * time.Second) // The nodes forget the round trips of the set-up.
+		load := s.startWritesWithTTL(writesPerSecond, timeout, time.Hour)
+		s.RunFor(1500 * time.Millisecond)
+		clear(load.outcomeCounts)
+		s.RunFor(time.Second)
+		rejectedCount = load.outcomeCounts[pb.Outcome_OUTCOME_REJECTED]
+		s.stopSurge(load)
+	}
+	knownbugs.ExpectFailure(t, "LOAD-40", rejectedCount > 0, fmt.Sprint(rejectedCount, " of ", writesPerSecond, " writes in one second were rejected"))
 }
