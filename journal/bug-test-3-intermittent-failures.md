@@ -92,3 +92,9 @@ The first change was the first guess, and these runs show no gain from it. It st
 After the first fix, seeds 1 to 400 of `leader_killed` pass.
 
 **`TestPacketLimitCausesNoCollapse`: no longer reproduces.** Seeds 1 to 400 pass. Seed 2 already passed before these fixes, with 88 writes/s: a seed replays only on its own commit, and its miss there was not traced.
+
+## The last two, counted again
+
+A model ran `TestPacketLimitCausesNoCollapse` with seeds 1 to 1,000, and all passed. It ran `TestCutoverPause/pause/follower -gateways` for 204 trials, with six clusters on three cores and `GOMAXPROCS=32`; the longest pause was 773 ms. The row is removed for those counts. Neither failure's cause was found.
+
+Other seeds of three scenarios showed [LOAD-61](bug-load-61-last-reply-of-batch-doubles-credit.md), [LOAD-62](bug-load-62-forward-precedes-cutover.md) and [the rest of LOAD-40](bug-load-40-credits-across-zones.md#what-remains).

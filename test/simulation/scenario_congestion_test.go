@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // clockAndLinkFault is a wrong clock on the leader or the follower, and congested links to the other voter.
@@ -124,6 +125,28 @@ func TestRequestsDoNotWaitForCongestedVoterToOutvoteWrongClock(t *testing.T) {
 	})
 }
 
+func (s *scenario) cutOverBusyShard(delayFromLeader, delayBetweenFollowers time.Duration) {
+	s.StartWorkload()
+	split, release := s.prepareSplit()
+	for _, m := range []*Machine{s.follower, s.other} {
+		s.Network.Congest(s.leader, m, Congestion{Delay: delayFromLeader})
+	}
+	s.Network.Congest(s.follower, s.other, Congestion{Delay: delayBetweenFollowers})
+	// Several MiB of the log are in flight at all times.
+	value, isStopped := strings.Repeat("x", 512<<10), false
+	s.repeat(40*time.Millisecond, &isStopped, func() {
+		// Concurrent writes of one partition would take the linearizability check exponential time.
+		s.NewClient().Submit(NewPut(fmt.Sprint("large", s.Elapsed(), "#"), value))
+	})
+	s.RunFor(time.Second)
+	release()
+	s.RunFor(1500 * time.Millisecond)
+	isStopped = true
+	s.NotZero(s.failpointCounts[s.leader]["cutover.record.after"])
+	s.waitForChildren(split)
+	s.RunFor(promisedWritePause)
+}
+
 func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
 	// The leader hands over first, unless its followers are as far from each other.
 	type delays struct{ fromLeader, betweenFollowers time.Duration }
@@ -131,26 +154,18 @@ func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
 		"150 ms": {fromLeader: 150 * time.Millisecond}, "300 ms": {fromLeader: 300 * time.Millisecond},
 		"300 ms between all": {300 * time.Millisecond, 300 * time.Millisecond},
 	}, func(s *scenario, delay delays) {
-		s.StartWorkload()
-		split, release := s.prepareSplit()
-		for _, m := range []*Machine{s.follower, s.other} {
-			s.Network.Congest(s.leader, m, Congestion{Delay: delay.fromLeader})
-		}
-		s.Network.Congest(s.follower, s.other, Congestion{Delay: delay.betweenFollowers})
-		// Several MiB of the log are in flight at all times.
-		value, isStopped := strings.Repeat("x", 512<<10), false
-		s.repeat(40*time.Millisecond, &isStopped, func() {
-			// Concurrent writes of one partition would take the linearizability check exponential time.
-			s.NewClient().Submit(NewPut(fmt.Sprint("large", s.Elapsed(), "#"), value))
-		})
-		s.RunFor(time.Second)
-		release()
-		s.RunFor(1500 * time.Millisecond)
-		isStopped = true
-		s.NotZero(s.failpointCounts[s.leader]["cutover.record.after"])
-		s.waitForChildren(split)
-		s.RunFor(promisedWritePause)
+		s.cutOverBusyShard(delay.fromLeader, delay.betweenFollowers)
 		// This includes up to 1.2 s that a forwarded write takes without any pause.
 		s.requireWritePause(promisedWritePause)
 	})
+}
+
+// With 300 ms, the test above exceeds its limit in only 2 of 70 seeds.
+func TestKnownBugWriteThatMeetsCutoverTakesSixRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 400 * time.Millisecond
+	s := newScenario(t, *firstSeed, nil)
+	s.cutOverBusyShard(roundTrip, roundTrip)
+	latency, _ := s.History.MeasureWritePause()
+	knownbugs.ExpectFailure(t, "LIMIT-5", latency > promisedWritePause, fmt.Sprint("the slowest write took ", latency))
 }
