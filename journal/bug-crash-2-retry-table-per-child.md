@@ -91,7 +91,7 @@ With 64 children and 500,000 results, on three real nodes, in one run each:
 | Before | 940 MiB | 495, 415 and 397 MiB |
 | After | 18 MiB | 496, 418 and 438 MiB |
 
-A split now needs space for one copy, so a minority loses no more than at any flush.
+A split now needs space for one copy, so a minority loses no more than at any flush. After a kill of all nodes 2 s after the split, the stores took 33 MiB, and three children verified. The simulation's random, split, merge and crash tests also passed with parts from 32 bytes on.
 
 **Tests.** `TestSplitLeavesTheReserveOfAMinority` was an expected failure. `TestSplitNeedsSpaceForOneCopyOfItsRetryResults`, `TestChildReplaysSharedRetryResultAfterPowerLoss` and `TestSharedStateIsWrittenOnceAndReachesEveryCopyOfItsStore` are new. The four tests of the check for one copy for each child now run at cluster version 3, where that still holds.
 

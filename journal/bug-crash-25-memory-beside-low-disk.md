@@ -33,6 +33,7 @@ The node has 512 MiB and is a follower of 64 shards, which take 9,500 puts of 4 
 | | before | 485 MiB | 458 MiB | **542 MiB** |
 | | after | 31 MiB | 464 MiB | not run |
 | | after | 31 MiB | 449 MiB | at most 449 MiB |
+| | after, with 150 s of load | 33 MiB | 469 MiB | at most 469 MiB |
 
 Before the fix, these runs ended before a shrink reached the large segment, so only the restart passed the limit. A segment of 31 MiB is a full one and a last record of up to 16 MiB. The rest of the peak is within the collector's limit, plus its slack: about 150 MB of memory tables, whose share is 113 MB, and 60 to 70 MB of received frames.
 
