@@ -47,3 +47,5 @@ The machine was crowded. Only the two runs with the fewest applied had the final
 **Test.** `TestRefusalsPauseMediumWritesOnlyWithLongTimeouts`.
 
 **What remains.** One of four more runs with 60 KB ended 250 writes as *unknown*, mostly writes in doubt that were refused until their deadlines. Writes below 4 KiB were not measured.
+
+Six later runs with 60 KB, on nodes of one core beside 0 to 8 busy loops, rejected 12,000 to 72,000 writes and ended none as *unknown*. Three had the [rules for starved nodes](bug-surge-5-stalls-outlast-short-timeouts.md#starved-gateways-with-timeouts-of-10-s). That is too few to close the bug.

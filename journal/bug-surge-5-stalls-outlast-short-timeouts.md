@@ -24,7 +24,7 @@ Admission can only lower the age at which writes are proposed, and each step cos
 
 | 80,000/s for 16 s, alternating on a crowded machine | Unknown of 1.28 million | Applied, thousands |
 |---|---|---|
-| Before | 25,594; 7,437; 13,808; 16,339; 10,356 | 389 to 425 in the first four |
+| Before | 25,594; 7,437; 13,808; 16,339; 10,356 | 389 to 517 |
 | The first rule alone | 7,785; 2,653 | 432; 456 |
 | Both, without the conditions on TCP and the bound of 10 s | 144; 712 | 446; 424 |
 | Both | 203; 79; 8,527, the last beside a compiler | 395 to 418 |
