@@ -8,4 +8,4 @@
 
 **Fix.** A new maximum of the bytes of all attempts is progress too. The plain sum would let a challenger that keeps failing hold a move for ever.
 
-**Test.** `TestChallengerOfStalledSourceCountsAsProgressUnlessItKeepsFailing`.
+**Test.** `TestChallengerOfStalledSourceCountsAsProgressUnlessItKeepsFailing`. The tester's script passed, in one run.

@@ -8,6 +8,6 @@
 
 **Fix.** The target must have been starved for 10 s, as for relief.
 
-**Test.** `TestOverdueRepairOutlastsShortStarvationOfItsTarget`.
+**Test.** `TestOverdueRepairOutlastsShortStarvationOfItsTarget`. The tester's script passed in one run, whose repair took 45 s.
 
 **Cost.** A repair leaves a target that stays starved up to 10 s later.

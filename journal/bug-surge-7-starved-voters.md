@@ -95,3 +95,9 @@ What stands in the way, by inference: each of these runs had a hand-over between
 - **Wider spacing for every slow flow.** Across zones, 26% of the writes with a timeout of 250 ms were rejected.
 - **The margin for every fetch** cost an ordinary overload with a timeout of 1 s a little goodput: 8,929 writes/s, where the test requires 9,000.
 - **A slow start of two fetches** also passed the simulation, but changes every new leader.
+
+## The expected failure
+
+Three voters with a sixteenth of a core each, three other gateways and 20,000 writes/s served 2,000 to 8,000 a second until the run's last two, with two hand-overs between them. So that set-up did not reach zero. The starved followers still forwarded up to 3,500 requests a second and refused up to 5,000, because each compared its CPU only with its fellow voters'. They now [compare with all peers](bug-surge-8-starved-node-after-zone-loss.md); the gain was not measured.
+
+`TestKnownBugStarvedVotersOfOverloadedShardServeNothingForSeconds` has 20 gateways, and charges each voter for what it receives. No write applies for 3 s. The gateways' initial credits outlast the 0.8 s of a `FetchStall`, so each leader hands over, and the next gets such credits again. Real processes have not logged that stall, so the test's trigger may differ from theirs. Not tried: giving a new leader's flow the credit that the last leader granted.

@@ -34,3 +34,17 @@ A node's requests are at risk if they wait 50 ms for cores, disk and network tog
 The fleet's rows compare dfe8f7e1 with 105f3bd8, which also has the changes to credits and to the choice of leaders, and ran on noisier hosts. So they do not show what this change gains by itself.
 
 **The cost:** on those machines, shards had two replicas for about twice as long for each byte. If requests stay at risk, each of a node's repairs takes up to a minute.
+
+## Removed
+
+1bc787fe removed all of this: the rate, the mark, and the slots that other moves ignored. On noisy hosts, [12 to 38 of 134 shards](where-the-time-goes.md#at-502bc85e) had been whole 80 s after a zone's loss.
+
+**Why it yielded so much.** A build that logged each node's rate ran twice on the fleet. 6 and 12 of the 16 survivors had limited it *before the first repair began*, and 11 and 13 did during the repair, mostly to 4 to 8 MiB/s.
+
+1. The rule asked whether requests were slow, never whether a copy made them so. With a zone down, healthy nodes wait 15 to 30 ms, and their p99 is about 250 ms.
+2. A leader's requests are also slow when its only follower is. That node so slowed the copies that would have given it a second one.
+3. Halving against growth by 15% keeps the rate at its floor once a sixth of the samples are at risk, at either end. A machine without headroom has one slot, which such a copy then holds for up to a minute.
+
+**Why it was not repaired.** The node that is really short is a starved one, and placement already makes it neither source nor target. On the others, the pace and the slots follow the delay that copies add.
+
+[The runs](fleet.md#a-zones-repair-with-and-without-yielding) had 45 and 60 shards whole after 80 s with the rule, 78 with only its removal, and 61 to 116 with the later changes. Other shards' p99 in the repair did not differ in the median second. Its worst second was 2.3 and 2.5 s with the rule, 2.8 s after its removal, and 1.1 to 5.5 s with the later changes. **So the rule may have lowered that tail;** these runs cannot tell it from the hosts.

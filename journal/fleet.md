@@ -282,3 +282,22 @@ At 502bc85e, **it does not.** [Where the time goes](where-the-time-goes.md#at-50
 ## A zone's repair, with and without yielding
 
 The questions: at full size, does a repair that no longer yields end sooner, and what does that do to other shards' p99? And which readings does a starved node have once its zone's peers are saturated too? Seven cores hold neither 16 survivors nor the tunnel's load. One fleet runs the builds alternately, so that they share their machines.
+
+All runs have TLS, disks of 125 MiB/s and the full sizes, with `COMPETE_AT=8 SURGE_AT=15 KILL_LEADER_BY=25 KILL_ZONE_AT=60 DURATION=144`. Each build also logged one line of readings a second. The number is the order of the runs. Two more are void, because their preload ended late. No checker found a violation, and the runs took 186 core-hours.
+
+| Run | Build | Stolen cores of the mean node: surge; repair | Failed or unknown: the sale; others | Whole after 80 s, of about 135 | Others' p99 in the repair: the median driver's median second, ms; the worst second, s |
+|---|---|---|---|---|---|
+| 1 | Repairs yield | 0.7; 0.4 | 2,024,777; 0 | 60 | 322; 2.3 |
+| 5 | | 0.8; 0.6 | 355,727; 55 | 45 | 438; 2.5 |
+| 3 | [They do not](deferrable-moves.md#removed) | | 8,449,403; 142,885, by [HANG-91](bug-hang-91-paced-snapshot-blocks-commits.md) | not read | 368; 10 |
+| 10 | | 0.9; 0.7 | 0; 0 | 78 | 409; 2.8 |
+| 2 | A first form of the next row | 0.4; 0.2 | 23,159; 0 | 116 | 402; 1.8 |
+| 4 | With the rules for [a starved node](bug-surge-8-starved-node-after-zone-loss.md) and [its surge](bug-surge-1-starved-voter-beside-dead-one.md) | 0.3; 0.4 | 0; 0 | 98 | 362; 2.7 |
+| 6 | And the fix of HANG-91 | 0.9; 0.6 | 702,171; 93,641 | 81 | 535; 4.6 |
+| 7 | | 0.6; 0.6 | 0; 0 | 84 | 676; 4.9 |
+| 8 | And urgent moves for new children | 0.9; 0.4 | 152,227; 0 | 83 | 344; 2.5 |
+| 9 | And relief during a repair: e2ae57ec | 0.6; 0.3 | 0; 0 | 103 | 304; 1.1 |
+| 11 | | 0.9; 0.7 | 951,227; 22,958 | 61 | 652; 5.5 |
+| 12 | | 0.8; 0.6 | 169,989; 0 | 87 | 408; 4.2 |
+
+At equal steal, the repair is about 1.4 to 1.8 times as far after 80 s without yielding. **The sale's failures show no gain:** they follow the hosts, and whether the shard split before its leader died. Run 10 failed none without any of the later rules. Apart from run 3, the sale failed requests only in its surge's backlog, which in runs 1 and 6 outlasted the zone's loss.
