@@ -82,7 +82,8 @@ Another model's review found four more, by reading:
 - **Two hot counters in different partitions cannot both be fast** (LOAD-57, open). One of them is locked. Exact values for both need one order for both, which is one log.
 - The first partition's keys are locked for two commits, where the counter was reserved before. A conflict of the counter takes three commits, not two.
 - A checkout with a write ID has a result in two retry tables. The records of its gets are logged in the decision too, also a value that the retry table shares.
-- The counter's shard has a session for each client and first shard, which the first shards used to share out. By its limit of 262,144, about 12,000 checkouts a second from as many new sessions, with timeouts of 10 s, would be refused. That was not measured.
+- The counter's shard has a session for each client and first shard. With the callers' deadlines of 100 s, the reviewer saw 53% of 3,000 one-off write IDs a second refused. The derived ID now ends with its attempt, after 10 s (`TestWriteIDOfHomeEndsWithItsAttempt`).
+- After a recovery of the counter's shard, it rejects its checkouts' idempotency keys for 10 minutes, since it may have lost their commits.
 - While the first partition's shard is down, the decisions that were in flight keep their records. If those fill half of the home's table, it refuses checkouts that read over 1 KiB.
 - One node's reply to a capture holds about 1 MiB of results. Beyond that, the restored cluster rejects the retry of such a checkout as `REASON_RESULTS_MISSING`.
 - If the first partition's retry table is half full, an attempt that has read over 1 KiB starts again with that partition as its home, which can check the room. It then locks the counter. [Read rows](bug-hang-85-burst-of-gets-deadlocks.md) have since removed that case.

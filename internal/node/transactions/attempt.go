@@ -225,7 +225,7 @@ func (a *attempt) sendCommit(partIndex int, phase *pb.TxnPhase, receive func(*pb
 	phase.Fingerprint, phase.NormalizedFingerprint = a.getFingerprints()
 	request := &pb.Request{Txn: a.newPhase(partIndex, phase)}
 	if partIndex != firstIndex {
-		request.Txn.WriteId = newHomeWriteID(a.txn.WriteId)
+		request.Txn.WriteId = newHomeWriteID(a.txn.WriteId, a.descriptor)
 	} else if request.Generation = a.generation; !a.txn.IsReadOnly() {
 		request.Txn.WriteId, request.Txn.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
 	}

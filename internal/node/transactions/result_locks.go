@@ -10,10 +10,11 @@ import (
 const homeClientMask = 0x686f6d652d636f6d
 
 // newHomeWriteID makes a commit repeatable, and gives it the caller's deadline. It returns nil if id is nil.
-func newHomeWriteID(id *pb.WriteID) *pb.WriteID {
+// The home refuses the commit after the attempt's deadline anyway, so it need not keep the result for longer.
+func newHomeWriteID(id *pb.WriteID, attempt *pb.TxnAttempt) *pb.WriteID {
 	derived := id.CloneVT()
 	if derived != nil {
-		derived.ClientLow ^= homeClientMask
+		derived.ClientLow, derived.DeadlineMicros = id.ClientLow^homeClientMask, min(id.DeadlineMicros, attempt.DeadlineMicros)
 	}
 	return derived
 }

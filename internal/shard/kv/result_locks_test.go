@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func (s *testShard) prepareWithResultLock(lock *pb.TxnResultLock) (*pb.TxnAttempt, *pb.Response) {
@@ -33,23 +34,34 @@ func TestDelayedAttemptIsRefusedAfterEarlyAcknowledgement(t *testing.T) {
 	}
 }
 
-// No decision is forgotten, as while the shard of the first partitions is down.
+// commitWithRecord leaves a decision, as while the shard of its first partition is down.
+func (s *testShard) commitWithRecord(valueBytes int) *pb.Response {
+	txn := newIncrement("tickets", 1)
+	txn.Phase = &pb.TxnPhase{
+		Kind: pb.TxnPhase_KIND_COMMIT, Attempt: &pb.TxnAttempt{IdLow: uint64(len(s.log)), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))},
+		Participants: []*pb.TxnParticipant{{Key: fmt.Append(nil, "order", len(s.log)), StoresResult: true}}, RecordIndexes: []uint32{0},
+		Prepared: &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Key: []byte("event"), Value: make([]byte, valueBytes)}}},
+	}
+	return s.execute(txn)
+}
+
 func TestLargeResultsLeaveHomeRoomForOtherTransactions(t *testing.T) {
 	s := newTestShard(t)
-	commitWithRecord := func(valueBytes int) *pb.Response {
-		txn := newIncrement("tickets", 1)
-		txn.Phase = &pb.TxnPhase{
-			Kind: pb.TxnPhase_KIND_COMMIT, Attempt: &pb.TxnAttempt{IdLow: uint64(len(s.log)), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))},
-			Participants: []*pb.TxnParticipant{{Key: fmt.Append(nil, "order", len(s.log)), StoresResult: true}}, RecordIndexes: []uint32{0},
-			Prepared: &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Key: []byte("event"), Value: make([]byte, valueBytes)}}},
-		}
-		return s.execute(txn)
-	}
 	for range maxTxnTableBytes/pb.MaxValueBytes + 1 {
-		commitWithRecord(pb.MaxValueBytes)
+		s.commitWithRecord(pb.MaxValueBytes)
 	}
-	require.Nil(t, commitWithRecord(500).Failure)
+	require.Nil(t, s.commitWithRecord(500).Failure)
 	require.Nil(t, s.prepareTxn(newIncrement("seat", 1)).Failure)
+}
+
+func TestKnownBugEachDecisionCopiesRecordsOfGets(t *testing.T) {
+	const valueBytes, commitCount = 32 << 10, 10
+	s := newTestShard(t)
+	for range commitCount {
+		require.Nil(t, s.commitWithRecord(valueBytes).Failure)
+	}
+	byteCount := s.evaluator.txns.GetStats().ByteCount
+	knownbugs.ExpectFailure(t, "LOAD-63", byteCount > 3*valueBytes, fmt.Sprintf("%d decisions with one record of %d bytes take %d bytes", commitCount, valueBytes, byteCount))
 }
 
 func TestBackupWithoutLockedResultRejectsOnlyItsKey(t *testing.T) {
