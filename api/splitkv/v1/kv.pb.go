@@ -2343,9 +2343,11 @@ type TxnResolution struct {
 	CommitVersion uint64         `protobuf:"varint,4,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
 	CommitTime    *TxnCommitTime `protobuf:"bytes,5,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// With commit_version, for a participant that stores_result.
-	CommitResult  *TxnResult `protobuf:"bytes,6,opt,name=commit_result,json=commitResult,proto3" json:"commit_result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitResult *TxnResult `protobuf:"bytes,6,opt,name=commit_result,json=commitResult,proto3" json:"commit_result,omitempty"`
+	// Without commit_version: as in Response.
+	CommitMayBeLost bool `protobuf:"varint,7,opt,name=commit_may_be_lost,json=commitMayBeLost,proto3" json:"commit_may_be_lost,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TxnResolution) Reset() {
@@ -2418,6 +2420,13 @@ func (x *TxnResolution) GetCommitResult() *TxnResult {
 		return x.CommitResult
 	}
 	return nil
+}
+
+func (x *TxnResolution) GetCommitMayBeLost() bool {
+	if x != nil {
+		return x.CommitMayBeLost
+	}
+	return false
 }
 
 // CommitOrder names the intents of a watched partition that may have committed before a write was sent.
@@ -3970,6 +3979,8 @@ type Response struct {
 	IntentBytes uint32 `protobuf:"varint,53,opt,name=intent_bytes,json=intentBytes,proto3" json:"intent_bytes,omitempty"`
 	// Only between nodes: that of a prepare's intent, or the one that a commit has missed.
 	CommitDeadlineMicros int64 `protobuf:"fixed64,351,opt,name=commit_deadline_micros,json=commitDeadlineMicros,proto3" json:"commit_deadline_micros,omitempty"`
+	// Only between nodes, for a decision that aborts: a recovery of the home may have lost the attempt's commit. Cluster version 4.
+	CommitMayBeLost bool `protobuf:"varint,56,opt,name=commit_may_be_lost,json=commitMayBeLost,proto3" json:"commit_may_be_lost,omitempty"`
 	// Only between nodes, in the stored result of an idempotency key: the attempt's home, if that is another partition.
 	TxnHome []byte `protobuf:"bytes,55,opt,name=txn_home,json=txnHome,proto3" json:"txn_home,omitempty"`
 	// Only in a shard's stored results: for each of records, the sequence under which the shard keeps its value, or zero.
@@ -4201,6 +4212,13 @@ func (x *Response) GetCommitDeadlineMicros() int64 {
 		return x.CommitDeadlineMicros
 	}
 	return 0
+}
+
+func (x *Response) GetCommitMayBeLost() bool {
+	if x != nil {
+		return x.CommitMayBeLost
+	}
+	return false
 }
 
 func (x *Response) GetTxnHome() []byte {
@@ -5072,7 +5090,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"LockHolder\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
-	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xb5\x03\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\"\xe2\x03\n" +
 	"\rTxnResolution\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.splitkv.v1.TxnResolution.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12<\n" +
@@ -5080,7 +5098,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\x12:\n" +
 	"\vcommit_time\x18\x05 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
 	"commitTime\x12:\n" +
-	"\rcommit_result\x18\x06 \x01(\v2\x15.splitkv.v1.TxnResultR\fcommitResult\"a\n" +
+	"\rcommit_result\x18\x06 \x01(\v2\x15.splitkv.v1.TxnResultR\fcommitResult\x12+\n" +
+	"\x12commit_may_be_lost\x18\a \x01(\bR\x0fcommitMayBeLost\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DECIDE\x10\x01\x12\x10\n" +
@@ -5254,7 +5273,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"viaGateway\x12\x1f\n" +
 	"\vto_follower\x18F \x01(\bR\n" +
 	"toFollower\x12.\n" +
-	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xc3\n" +
+	"\x05order\x18\xc0\x02 \x01(\v2\x17.splitkv.v1.CommitOrderR\x05order\"\xf0\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
@@ -5286,7 +5305,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +
 	"\fintent_bytes\x185 \x01(\rR\vintentBytes\x125\n" +
-	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12\x19\n" +
+	"\x16commit_deadline_micros\x18\xdf\x02 \x01(\x10R\x14commitDeadlineMicros\x12+\n" +
+	"\x12commit_may_be_lost\x188 \x01(\bR\x0fcommitMayBeLost\x12\x19\n" +
 	"\btxn_home\x187 \x01(\fR\atxnHome\x12(\n" +
 	"\x0fvalue_sequences\x18\x85\x02 \x03(\x04R\x0evalueSequences\x12;\n" +
 	"\vcommit_time\x18\xd2\x01 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +

@@ -677,6 +677,7 @@ func (m *TxnResolution) CloneVT() *TxnResolution {
 	r.CommitVersion = m.CommitVersion
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.CommitResult = m.CommitResult.CloneVT()
+	r.CommitMayBeLost = m.CommitMayBeLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1262,6 +1263,7 @@ func (m *Response) CloneVT() *Response {
 	r.Participant = m.Participant.CloneVT()
 	r.IntentBytes = m.IntentBytes
 	r.CommitDeadlineMicros = m.CommitDeadlineMicros
+	r.CommitMayBeLost = m.CommitMayBeLost
 	r.CommitTime = m.CommitTime.CloneVT()
 	r.SpreadReads = m.SpreadReads
 	if rhs := m.Counters; rhs != nil {
@@ -2346,6 +2348,9 @@ func (this *TxnResolution) EqualVT(that *TxnResolution) bool {
 	if !this.CommitResult.EqualVT(that.CommitResult) {
 		return false
 	}
+	if this.CommitMayBeLost != that.CommitMayBeLost {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3224,6 +3229,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if string(this.TxnHome) != string(that.TxnHome) {
+		return false
+	}
+	if this.CommitMayBeLost != that.CommitMayBeLost {
 		return false
 	}
 	if this.SpreadReads != that.SpreadReads {
@@ -5184,6 +5192,16 @@ func (m *TxnResolution) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitMayBeLost {
+		i--
+		if m.CommitMayBeLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.CommitResult != nil {
 		size, err := m.CommitResult.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6784,6 +6802,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.CommitMayBeLost {
+		i--
+		if m.CommitMayBeLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.TxnHome) > 0 {
 		i -= len(m.TxnHome)
 		copy(dAtA[i:], m.TxnHome)
@@ -8226,6 +8256,9 @@ func (m *TxnResolution) SizeVT() (n int) {
 		l = m.CommitResult.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommitMayBeLost {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8883,6 +8916,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.TxnHome)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitMayBeLost {
+		n += 3
 	}
 	if m.SpreadReads {
 		n += 3
@@ -13309,6 +13345,26 @@ func (m *TxnResolution) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommitMayBeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17810,6 +17866,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.TxnHome = []byte{}
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommitMayBeLost = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpreadReads", wireType)
@@ -23558,6 +23634,26 @@ func (m *TxnResolution) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommitMayBeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27994,6 +28090,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TxnHome = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommitMayBeLost = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpreadReads", wireType)

@@ -103,18 +103,20 @@ func (a *TxnAttempt) ComparePriority(other *TxnAttempt) int {
 	return cmp.Or(cmp.Compare(a.PriorityMicros, other.PriorityMicros), a.ID().Compare(other.ID()))
 }
 
-// TxnCommit is all that a participant needs of an attempt's decision. It is zero unless the attempt has committed.
+// TxnCommit is all that a participant needs of an attempt's decision. Version is zero unless the attempt has committed.
 type TxnCommit struct {
 	Version uint64
 	// Time may be nil.
 	Time *TxnCommitTime
 	// Result may be nil unless a participant stores it.
 	Result *TxnResult
+	// MayBeLost is Response.CommitMayBeLost.
+	MayBeLost bool
 }
 
 // GetCommit takes the applied response of a commit, or of a resolution that went to the home. Only Result aliases it.
 func (r *Response) GetCommit() TxnCommit {
-	return TxnCommit{r.Version, r.CommitTime.CloneVT(), &TxnResult{Counters: r.Counters, Records: r.Records}}
+	return TxnCommit{r.Version, r.CommitTime.CloneVT(), &TxnResult{Counters: r.Counters, Records: r.Records}, r.CommitMayBeLost}
 }
 
 // SetCommit is the inverse of GetCommit. It copies commit.Result.
@@ -140,12 +142,13 @@ func NewRelease(attempt *TxnAttempt, participant *TxnParticipant, commit TxnComm
 	if participant.GetStoresResult() && commit.Version != 0 {
 		release.CommitResult = commit.Result.CloneVT()
 	}
+	release.CommitMayBeLost = commit.MayBeLost
 	return release
 }
 
 // GetCommit returns the commit of a release. r may be nil.
 func (r *TxnResolution) GetCommit() TxnCommit {
-	return TxnCommit{r.GetCommitVersion(), r.GetCommitTime(), r.GetCommitResult()}
+	return TxnCommit{r.GetCommitVersion(), r.GetCommitTime(), r.GetCommitResult(), r.GetCommitMayBeLost()}
 }
 
 // HasParticipantResult reports whether the phase, which may be nil, is a commit whose result another partition stores.

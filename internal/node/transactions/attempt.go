@@ -57,6 +57,8 @@ type attempt struct {
 	refusal *pb.Failure
 	// hasDroppedRecords implies a refusal, and means that failed may not be the earliest conflict.
 	hasDroppedRecords bool
+	// commitMayBeLost is that of the decision about an unanswered commit.
+	commitMayBeLost bool
 }
 
 func startAttempt(s *sender, t *transaction) { startAttemptAt(s, t, s.GetClusterTime()) }
@@ -293,6 +295,7 @@ func (a *attempt) releaseOnceDecided(participants []*pb.TxnParticipant) {
 		if isApplied(decided) && decided.Version != 0 {
 			a.commitParts(participants, decided.GetCommit())
 		} else if isApplied(decided) {
+			a.commitMayBeLost = decided.CommitMayBeLost
 			a.abortParts()
 		}
 	})
@@ -340,7 +343,7 @@ func (a *attempt) abortPart(index int) {
 	if outcome := a.prepared[index].GetOutcome(); outcome == pb.Outcome_OUTCOME_CONFLICT || outcome == pb.Outcome_OUTCOME_REJECTED {
 		return
 	}
-	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, &pb.TxnPhase{}).GetFirstKey()}, pb.TxnCommit{}, ignoreResponse)
+	a.sender.releaseLocks(a.descriptor, &pb.TxnParticipant{Key: a.newPhase(index, &pb.TxnPhase{}).GetFirstKey()}, pb.TxnCommit{MayBeLost: a.commitMayBeLost}, ignoreResponse)
 }
 
 func (a *attempt) setAnswer(response *pb.Response) {

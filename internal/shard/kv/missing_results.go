@@ -84,3 +84,9 @@ func (e *Evaluator) mayRepeatLostCommit(write *Write) bool {
 	return write.phase != nil && write.id.isInDoubt &&
 		write.id.deadline <= e.missingResultsExpiry.Add(pb.MaxWriteDeadline+deadlineSlack-pb.IdempotencyWindow)
 }
+
+// mayHaveLostCommit reports whether the shard could have accepted the commit of attempt before MarkResultsMissing; see checkAttempt.
+func (e *Evaluator) mayHaveLostCommit(attempt *pb.TxnAttempt) bool {
+	return e.missingResultsExpiry > e.entry.LogTime && e.clusterVersion.Allows(ids.FeatureExactCounters) &&
+		attempt.StartTime() <= e.missingResultsExpiry.Add(expiryGrace+deadlineSlack-pb.IdempotencyWindow)
+}

@@ -19,10 +19,10 @@ import (
 
 var resultExists = &pb.Failure{Reason: pb.Failure_REASON_OVERLOADED, Transient: true, Message: "the result of an earlier attempt has just expired"}
 
-// uncapturedResult stands in a backup for a result that the capture had no room for. Its encoding must not change.
-var uncapturedResult = newResult(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{
+// missingResult stands for a result that a backup's capture had no room for, or that a recovery of the home may have lost. Its encoding must not change.
+var missingResult = newResult(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{
 	Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(pb.IdempotencyWindow.Milliseconds()),
-	Message: "the transaction with this idempotency key applied, but the restored backup lacks its result",
+	Message: "the transaction with this idempotency key may have applied, but a recovery or a restore has lost its result",
 }})
 
 // getResultWrite returns write, or for a prepare with a result lock, a copy that has the caller's write ID.
@@ -122,6 +122,15 @@ func (e *Evaluator) storeLockedResult(release *pb.Request, intent *statepb.TxnIn
 	}
 }
 
+// storeLostResult keeps a retry from applying twice in the partitions that were released before the home was lost.
+func (e *Evaluator) storeLostResult(release *Write, intent *statepb.TxnIntent) {
+	if lock := intent.ResultLock; len(lock.GetIdempotencyKey()) > 0 {
+		e.putIdempotencyRow(getIdempotencyRowKey(intent.Locks[0].Key, lock.IdempotencyKey), record{
+			version: e.assignVersion(), expiry: e.getTTLBase(release).Add(pb.IdempotencyWindow), value: missingResult.appendTo(slices.Clip(lock.Fingerprint)),
+		})
+	}
+}
+
 // CommitResults makes ScanIdempotencyResults include the results that the intents of table lock, if commits has their attempts.
 func (s *ShardReader) CommitResults(table *txntable.Table, commits map[pb.TxnAttemptID]pb.TxnCommit) {
 	for intent := range table.Intents {
@@ -131,7 +140,7 @@ func (s *ShardReader) CommitResults(table *txntable.Table, commits map[pb.TxnAtt
 		}
 		key, row := newLockedIdempotencyRow(intent, boundUnreleasedCommit(intent, commit))
 		if commit.Result == nil {
-			row.value = uncapturedResult.appendTo(slices.Clip(intent.ResultLock.Fingerprint))
+			row.value = missingResult.appendTo(slices.Clip(intent.ResultLock.Fingerprint))
 		}
 		s.lockedResults = append(s.lockedResults, lockedResult{key.key, row})
 	}

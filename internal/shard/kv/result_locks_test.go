@@ -40,7 +40,8 @@ func (s *testShard) commitWithRecord(valueBytes int) *pb.Response {
 	txn.Phase = &pb.TxnPhase{
 		Kind: pb.TxnPhase_KIND_COMMIT, Attempt: &pb.TxnAttempt{IdLow: uint64(len(s.log)), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))},
 		Participants: []*pb.TxnParticipant{{Key: fmt.Append(nil, "order", len(s.log)), StoresResult: true}}, RecordIndexes: []uint32{0},
-		Prepared: &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Key: []byte("event"), Value: make([]byte, valueBytes)}}},
+		Fingerprint: make([]byte, pb.FingerprintBytes),
+		Prepared:    &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Key: []byte("event"), Value: make([]byte, valueBytes)}}},
 	}
 	return s.execute(txn)
 }
@@ -81,4 +82,27 @@ func TestBackupWithoutLockedResultRejectsOnlyItsKey(t *testing.T) {
 	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, restored.execute(txn).Failure.GetReason())
 	txn.IdempotencyKey = []byte("other")
 	require.Nil(t, restored.execute(txn).Failure)
+}
+
+// Other partitions may have the writes of an attempt whose commit the recovery has lost.
+func TestRecoveredHomeRejectsOnlyKeysOfUnfinishedAttempts(t *testing.T) {
+	first, home := newTestShard(t), newTestShard(t)
+	abortAttempt := func(idempotencyKey string, beforeDecision func()) *pb.Response {
+		txn := newIncrement("order", 1)
+		txn.IdempotencyKey = []byte(idempotencyKey)
+		attempt, prepared := first.prepareWithResultLock(&pb.TxnResultLock{IdempotencyKey: txn.IdempotencyKey, Fingerprint: txn.ComputeFingerprint()})
+		beforeDecision()
+		decided := home.executeRequest(&pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}})
+		first.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, decided.GetCommit())})
+		return first.execute(txn)
+	}
+	unfinished := abortAttempt("unfinished", func() {
+		first.now, home.now = first.now.Add(time.Minute), home.now.Add(time.Minute)
+		home.base.Retries.MarkResultsMissing(home.now)
+		home.changeLeader()
+	})
+	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, unfinished.Failure.GetReason())
+	first.now, home.now = first.now.Add(time.Minute), home.now.Add(time.Minute)
+	require.Nil(t, abortAttempt("later", func() {}).Failure)
+	require.Nil(t, home.commitWithRecord(0).Failure)
 }

@@ -34,7 +34,7 @@ func isIdempotencyRowValid(value []byte) bool {
 	if err != nil || len(value) > maxIdempotencyRowBytes {
 		return false
 	}
-	if bytes.Equal(stored.detail, uncapturedResult.detail) {
+	if bytes.Equal(stored.detail, missingResult.detail) {
 		return true
 	}
 	fieldCount := 0

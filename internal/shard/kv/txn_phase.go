@@ -87,8 +87,6 @@ func (e *Evaluator) checkAttempt(write *Write) *pb.Failure {
 		return attemptAborted
 	case e.txns.GetStats().ByteCount >= maxTxnTableBytes:
 		return txnTableFull
-	case len(write.phase.Fingerprint) > 0 && write.phase.HasParticipantResult(): // A recovery of the home may have lost the commit of that key.
-		return e.checkNewIdempotencyKey()
 	}
 	return nil
 }

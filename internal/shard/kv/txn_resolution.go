@@ -22,6 +22,7 @@ func (e *Evaluator) evaluateResolution(write *Write, response *pb.Response) {
 			e.logTxnChange(&statepb.TxnChange{Decision: &statepb.TxnDecision{Attempt: attempt}})
 		}
 		response.SetCommit(decision.GetCommit())
+		response.CommitMayBeLost = response.Version == 0 && e.mayHaveLostCommit(attempt)
 	case pb.TxnResolution_KIND_QUERY:
 		response.SetCommit(e.txns.FindDecision(attempt.ID()).GetCommit())
 	case pb.TxnResolution_KIND_RELEASE:
@@ -79,6 +80,8 @@ func (e *Evaluator) releaseIntent(write *Write, intent *statepb.TxnIntent) *pb.F
 			}
 		}
 		e.storeLockedResult(write.request, intent, commit)
+	} else if release.CommitMayBeLost {
+		e.storeLostResult(write, intent)
 	}
 	change := &statepb.TxnChange{Release: txntable.NewReference(intent.Attempt, release.Participant.Key)}
 	if hasWritten { // The commit's version may precede a backup that lacks these writes.
