@@ -7,34 +7,42 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // Each checkout holds its locks on the right partition until its prepare of the left one, which is lost, times out.
 func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
-	counterKey := FormatTxnKey(rightPartition, "counter")
-	runScenarios(t, map[string]*pb.Request{
-		"get": NewGet(counterKey), "put": NewPut(rightSeat, "second"),
-		"scan": {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
-	}, func(base *scenario, request *pb.Request) {
-		s := newTxnScenario(base)
-		s.splitAt(8)
-		s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other)
-		lost := s.Network.Drop(func(p *Packet) bool { return p.To == s.other && txnSteps["prepare"].matchPacket(p) })
-		for index := range 100 {
-			s.After(time.Duration(index)*50*time.Millisecond, func() {
-				checkout := addOperations(newAdmission(index, 1000), newCheck(pb.Condition_KIND_ABSENT, rightSeat), newCheck(pb.Condition_KIND_ABSENT, leftSeat))
-				s.follower.Send(checkout, func(*pb.Response) {})
-			})
-		}
-		s.RunFor(1500 * time.Millisecond)
-		s.Greater(s.leader.Node().GetTxnStats().LockCount, 20)
-		operation := s.sendTxn(s.other, request.CloneVT())
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		s.Less(operation.getLatency(), 1200*time.Millisecond, "after 1 s, the request must abort even the youngest holders")
-		s.RunFor(5 * time.Second)
-		s.follower.Kill()
-		lost.Release()
-	}, withHomeShard, withUniformDisks, withReservations)
+	runForEachVersion(t, func(t *testing.T, withVersion scenarioOption) {
+		counterKey := FormatTxnKey(rightPartition, "counter")
+		runScenarios(t, map[string]*pb.Request{
+			"get": NewGet(counterKey), "increment": NewIncrement(counterKey), "put": NewPut(rightSeat, "second"),
+			"scan": {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
+		}, func(base *scenario, request *pb.Request) {
+			s := newTxnScenario(base)
+			s.splitAt(8)
+			s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other)
+			lost := s.Network.Drop(func(p *Packet) bool { return p.To == s.other && txnSteps["prepare"].matchPacket(p) })
+			for index := range 100 {
+				s.After(time.Duration(index)*50*time.Millisecond, func() {
+					// From cluster version 4 on, only conditions and gets share a lock.
+					checkout := newAdmission(index, 1000)
+					if s.options.InitialVersion.Allows(ids.FeatureExactCounters) {
+						checkout = addOperations(newCheckout("buyer", string(checkout.FirstKey())), newCheck(pb.Condition_KIND_ABSENT, counterKey))
+					}
+					addOperations(checkout, newCheck(pb.Condition_KIND_ABSENT, rightSeat), newCheck(pb.Condition_KIND_ABSENT, leftSeat))
+					s.follower.Send(checkout, func(*pb.Response) {})
+				})
+			}
+			s.RunFor(1500 * time.Millisecond)
+			s.Greater(s.leader.Node().GetTxnStats().LockCount, 20)
+			operation := s.sendTxn(s.other, request.CloneVT())
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+			s.Less(operation.getLatency(), 1200*time.Millisecond, "after 1 s, the request must abort even the youngest holders")
+			s.RunFor(5 * time.Second)
+			s.follower.Kill()
+			lost.Release()
+		}, withHomeShard, withUniformDisks, withVersion)
+	})
 }
 
 func TestLockOfUnavailableHomeDelaysOnlyItsKeys(t *testing.T) {

@@ -11,41 +11,45 @@ import (
 func (o *TxnOperation) getLatency() time.Duration { return o.result.elapsed - o.call.elapsed }
 
 func TestAbandonedLockDelaysRequestBriefly(t *testing.T) {
-	runTxnScenarios(t, map[string]*pb.Request{
-		"get":         NewGet(rightSeat),
-		"scan":        {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
-		"put":         NewPut(rightSeat, "second"),
-		"increment":   NewIncrement(FormatTxnKey(rightPartition, "counter")),
-		"transaction": newCheckout("second", homeSeat, leftSeat, rightSeat),
-	}, func(s txnScenario, request *pb.Request) {
-		s.prepareTxn(newFullCheckout())
-		s.follower.Kill()
-		operation := s.sendTxn(s.other, request.CloneVT())
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		s.Greater(operation.getLatency(), maxLockDelay/4, "the request passed the lock")
-		s.Less(operation.getLatency(), maxLockDelay)
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenarios(t, map[string]*pb.Request{
+			"get":         NewGet(rightSeat),
+			"scan":        {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
+			"put":         NewPut(rightSeat, "second"),
+			"increment":   NewIncrement(FormatTxnKey(rightPartition, "counter")),
+			"transaction": newCheckout("second", homeSeat, leftSeat, rightSeat),
+		}, func(s txnScenario, request *pb.Request) {
+			s.prepareTxn(newFullCheckout())
+			s.follower.Kill()
+			operation := s.sendTxn(s.other, request.CloneVT())
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+			s.Greater(operation.getLatency(), maxLockDelay/4, "the request passed the lock")
+			s.Less(operation.getLatency(), maxLockDelay)
+		})
 	})
 }
 
 func TestWaiterResumesAfterItsReplicaIsReplaced(t *testing.T) {
-	runTxnScenarios(t, map[string]func(txnScenario){
-		"split":    func(s txnScenario) { s.splitAt(8) },
-		"transfer": func(s txnScenario) { s.gatherLeaders(s.other) },
-		"removal": func(s txnScenario) {
-			s.gatherLeaders(s.other)
-			s.moveReplica(s.parentID, s.leader, s.Machines[3])
-		},
-	}, func(s txnScenario, replaceReplica func(txnScenario)) {
-		s.addNode()
-		first, resume := s.prepareTxn(newFullCheckout())
-		read := s.sendTxn(s.leader, NewGet(rightSeat))
-		s.requireUndecided(&read.Operation, 30*time.Millisecond)
-		replaceReplica(s)
-		s.Nil(read.Response)
-		resume()
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first)
-		s.Equal("first", string(s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, read).Records[0].Value))
-		s.Less(read.result.elapsed-first.result.elapsed, 100*time.Millisecond)
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenarios(t, map[string]func(txnScenario){
+			"split":    func(s txnScenario) { s.splitAt(8) },
+			"transfer": func(s txnScenario) { s.gatherLeaders(s.other) },
+			"removal": func(s txnScenario) {
+				s.gatherLeaders(s.other)
+				s.moveReplica(s.parentID, s.leader, s.Machines[3])
+			},
+		}, func(s txnScenario, replaceReplica func(txnScenario)) {
+			s.addNode()
+			first, resume := s.prepareTxn(newFullCheckout())
+			read := s.sendTxn(s.leader, NewGet(rightSeat))
+			s.requireUndecided(&read.Operation, 30*time.Millisecond)
+			replaceReplica(s)
+			s.Nil(read.Response)
+			resume()
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, first)
+			s.Equal("first", string(s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, read).Records[0].Value))
+			s.Less(read.result.elapsed-first.result.elapsed, 100*time.Millisecond)
+		})
 	})
 }
 
@@ -129,16 +133,18 @@ func TestWaitingBuyersLearnThatHomeSeatIsSold(t *testing.T) {
 }
 
 func TestWaitersDoNotHoldBackOtherKeysOfTheirShard(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
-		s.prepareTxn(newFullCheckout())
-		for range 1500 { // more than any credit of an idle flow
-			s.other.Send(addOperations(NewPut(rightSeat, ""), newCheck(pb.Condition_KIND_PRESENT, rightSeat)), func(*pb.Response) {})
-		}
-		s.RunFor(200 * time.Millisecond)
-		unrelated := s.sendTxn(s.other, NewPut(FormatTxnKey(rightPartition, "b"), "unrelated"))
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, unrelated)
-		s.Less(unrelated.getLatency(), 50*time.Millisecond)
-		s.follower.Kill()
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenario(t, func(s txnScenario) {
+			s.prepareTxn(newFullCheckout())
+			for range 1500 { // more than any credit of an idle flow
+				s.other.Send(addOperations(NewPut(rightSeat, ""), newCheck(pb.Condition_KIND_PRESENT, rightSeat)), func(*pb.Response) {})
+			}
+			s.RunFor(200 * time.Millisecond)
+			unrelated := s.sendTxn(s.other, NewPut(FormatTxnKey(rightPartition, "b"), "unrelated"))
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, unrelated)
+			s.Less(unrelated.getLatency(), 50*time.Millisecond)
+			s.follower.Kill()
+		})
 	})
 }
 

@@ -11,48 +11,52 @@ import (
 
 // The link between the two leaders drops only forwards and their replies, so no election hides the fault.
 func TestLockIsResolvedAcrossBrokenLink(t *testing.T) {
-	runTxnScenarios(t, nameVariants("undecided", "committed", "watched"), func(s txnScenario, variant string) {
-		request := NewGet(rightSeat)
-		if variant == "watched" { // The write of another key asks the home with KIND_QUERY.
-			s.establishWatch(s.leader, &pb.WatchRequest{})
-			request = NewPut(FormatTxnKey(rightPartition, "b"), "second")
-		}
-		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
-		if variant == "committed" {
-			operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenarios(t, nameVariants("undecided", "committed", "watched"), func(s txnScenario, variant string) {
+			request := NewGet(rightSeat)
+			if variant == "watched" { // The write of another key asks the home with KIND_QUERY.
+				s.establishWatch(s.leader, &pb.WatchRequest{})
+				request = NewPut(FormatTxnKey(rightPartition, "b"), "second")
+			}
+			s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
+			if variant == "committed" {
+				operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
+				s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+			} else {
+				s.prepareTxn(newFullCheckout())
+			}
+			broken := s.Network.Drop(func(p *Packet) bool {
+				return p.From != s.follower && p.To != s.follower && (p.Message.Forward != nil || p.Message.ForwardReply != nil)
+			})
+			s.follower.Kill()
+			s.follower.Start()
+			operation := s.sendTxn(s.leader, request)
 			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		} else {
-			s.prepareTxn(newFullCheckout())
-		}
-		broken := s.Network.Drop(func(p *Packet) bool {
-			return p.From != s.follower && p.To != s.follower && (p.Message.Forward != nil || p.Message.ForwardReply != nil)
+			s.Less(operation.getLatency(), maxLockDelay)
+			s.NotEmpty(broken.Packets)
+			broken.Release()
 		})
-		s.follower.Kill()
-		s.follower.Start()
-		operation := s.sendTxn(s.leader, request)
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		s.Less(operation.getLatency(), maxLockDelay)
-		s.NotEmpty(broken.Packets)
-		broken.Release()
 	})
 }
 
 func TestLockIsResolvedOnNearlyFullDisks(t *testing.T) {
-	runTxnScenarios(t, map[string]bool{"undecided": false, "committed": true}, func(s txnScenario, isCommitted bool) {
-		if isCommitted {
-			operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
-			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		} else {
-			s.prepareTxn(newFullCheckout())
-		}
-		s.follower.Kill()
-		for _, m := range []*Machine{s.leader, s.other} {
-			defer m.FillDisk(40 << 20)()
-		}
-		s.RunFor(1500 * time.Millisecond)
-		s.Equal(pb.Failure_REASON_DISK_FULL, s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, s.sendTxn(s.leader, NewPut(homeSeat, ""))).Failure.Reason)
-		s.Positive(s.leader.Node().GetTxnStats().LockCount + s.other.Node().GetTxnStats().LockCount)
-		s.requireOwner(rightSeat, map[bool]string{true: "first"}[isCommitted])
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenarios(t, map[string]bool{"undecided": false, "committed": true}, func(s txnScenario, isCommitted bool) {
+			if isCommitted {
+				operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
+				s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+			} else {
+				s.prepareTxn(newFullCheckout())
+			}
+			s.follower.Kill()
+			for _, m := range []*Machine{s.leader, s.other} {
+				defer m.FillDisk(40 << 20)()
+			}
+			s.RunFor(1500 * time.Millisecond)
+			s.Equal(pb.Failure_REASON_DISK_FULL, s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, s.sendTxn(s.leader, NewPut(homeSeat, ""))).Failure.Reason)
+			s.Positive(s.leader.Node().GetTxnStats().LockCount + s.other.Node().GetTxnStats().LockCount)
+			s.requireOwner(rightSeat, map[bool]string{true: "first"}[isCommitted])
+		})
 	})
 }
 

@@ -39,12 +39,16 @@ func runTxnScenario(t *testing.T, script func(txnScenario)) {
 // withReservations keeps the cluster at the version in which the first partition is always the home.
 func withReservations(o *Options) { o.InitialVersion = ids.ClusterVersion3 }
 
+func runForEachVersion(t *testing.T, test func(t *testing.T, withVersion scenarioOption)) {
+	t.Parallel()
+	t.Run("exact", func(t *testing.T) { test(t, func(*Options) {}) })
+	t.Run("reserved", func(t *testing.T) { test(t, withReservations) })
+}
+
 // runCounterScenario runs script with reservations, and with the counter's partition as the home.
 func runCounterScenario(t *testing.T, script func(txnScenario)) {
-	t.Parallel()
-	t.Run("exact", func(t *testing.T) { runTxnScenario(t, script) })
-	t.Run("reserved", func(t *testing.T) {
-		runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withHomeShard, withUniformDisks, withReservations)
+	runForEachVersion(t, func(t *testing.T, withVersion scenarioOption) {
+		runScenario(t, func(s *scenario) { script(newTxnScenario(s)) }, withHomeShard, withUniformDisks, withVersion)
 	})
 }
 
@@ -102,6 +106,19 @@ func newCheck(kind pb.Condition_Kind, key string) *pb.Request {
 // newFullCheckout has a counter without a bound, so the partition of homeSeat is its home.
 func newFullCheckout() *pb.Request {
 	return addOperations(newCheckout("first", homeSeat, leftSeat, rightSeat), NewIncrement(FormatTxnKey(rightPartition, "counter")))
+}
+
+// newCheckoutWithResultLock has the home of newFullCheckout, for a bounded counter there, and stores its result in the left partition.
+func newCheckoutWithResultLock() *pb.Request {
+	request := addOperations(newCheckout("first", leftSeat, homeSeat, rightSeat), NewIncrement(FormatTxnKey(rightPartition, "counter")), newBoundedIncrement(homePartition, 10))
+	request.Txn.IdempotencyKey = []byte("order")
+	return request
+}
+
+func runForEachHome(t *testing.T, test func(t *testing.T, newFullCheckout func() *pb.Request)) {
+	t.Parallel()
+	t.Run("first partition", func(t *testing.T) { test(t, newFullCheckout) })
+	t.Run("counter", func(t *testing.T) { test(t, newCheckoutWithResultLock) })
 }
 
 // newCountedCheckout has its home in the right partition.
@@ -202,24 +219,28 @@ func TestTransactionSurvivesFaultAtEachStep(t *testing.T) {
 }
 
 func TestAbortedAttemptDoesNotCommitInChildOfHome(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
-		first, resume := s.prepareTxn(newFullCheckout())
-		s.executeTxn(newCheckout("second", leftSeat))
-		s.splitAt(homePartition)
-		resume()
-		s.requireOutcome(pb.Outcome_OUTCOME_CONFLICT, first)
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenario(t, func(s txnScenario) {
+			first, resume := s.prepareTxn(newFullCheckout())
+			s.executeTxn(newCheckout("second", leftSeat))
+			s.splitAt(homePartition)
+			resume()
+			s.requireOutcome(pb.Outcome_OUTCOME_CONFLICT, first)
+		})
 	})
 }
 
 // T1.
 func TestAbortedAttemptDoesNotCommitInMergedHome(t *testing.T) {
-	runTxnScenarios(t, map[string]int{"left parent": 4, "right parent": homePartition}, func(s txnScenario, boundaryPartition int) {
-		s.splitAt(homePartition)
-		first, resume := s.prepareTxn(newFullCheckout())
-		s.executeTxn(newCheckout("second", leftSeat))
-		s.mergeUntilDone(formatPartition(boundaryPartition))
-		resume()
-		s.requireOutcome(pb.Outcome_OUTCOME_CONFLICT, first)
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenarios(t, map[string]int{"left parent": 4, "right parent": homePartition}, func(s txnScenario, boundaryPartition int) {
+			s.splitAt(homePartition)
+			first, resume := s.prepareTxn(newFullCheckout())
+			s.executeTxn(newCheckout("second", leftSeat))
+			s.mergeUntilDone(formatPartition(boundaryPartition))
+			resume()
+			s.requireOutcome(pb.Outcome_OUTCOME_CONFLICT, first)
+		})
 	})
 }
 
@@ -241,88 +262,101 @@ func TestMergeBetweenTwoReleasesSkipsNoLock(t *testing.T) {
 }
 
 func TestAbortedAttemptDoesNotCommitOnceItsAbortIsForgotten(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
-		first, resume := s.prepareTxn(newFullCheckout())
-		s.executeTxn(newCheckout("second", leftSeat))
-		s.TxnHistory.waitUntilResolved()
-		resume()
-		s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, first)
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenario(t, func(s txnScenario) {
+			first, resume := s.prepareTxn(newFullCheckout())
+			s.executeTxn(newCheckout("second", leftSeat))
+			s.TxnHistory.waitUntilResolved()
+			resume()
+			s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, first)
+		})
 	})
 }
 
 func TestChildrenFinishCommitOfDeadCoordinator(t *testing.T) {
-	runTxnScenarios(t, map[string]bool{"by a reader": true, "by the sweeper": false}, func(s txnScenario, hasReader bool) {
-		operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
-		s.follower.Kill()
-		s.follower.Start()
-		s.splitAt(homePartition)
-		s.splitAt(8)
-		s.Positive(s.leader.Node().GetTxnStats().LockCount)
-		if !hasReader {
-			s.TxnHistory.waitUntilResolved()
-		}
-		s.requireOwner(leftSeat, "first")
-		s.requireOwner(rightSeat, "first")
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenarios(t, map[string]bool{"by a reader": true, "by the sweeper": false}, func(s txnScenario, hasReader bool) {
+			operation, _ := s.holdStep(txnSteps["release"], newFullCheckout())
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+			s.follower.Kill()
+			s.follower.Start()
+			s.splitAt(homePartition)
+			s.splitAt(8)
+			s.Positive(s.leader.Node().GetTxnStats().LockCount)
+			if !hasReader {
+				s.TxnHistory.waitUntilResolved()
+			}
+			s.requireOwner(leftSeat, "first")
+			s.requireOwner(rightSeat, "first")
+		})
 	})
 }
 
 func TestDecisionOutlastsUnreachableParticipant(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
-		s.transferLeader(s.parentID, s.other)
-		// Neither shard's sweeper gets an answer from the other shard.
-		dropped := s.Network.Drop(func(p *Packet) bool {
-			return txnSteps["release"].matchPacket(p) || matchResolution(pb.TxnResolution_KIND_DECIDE).matchPacket(p)
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenario(t, func(s txnScenario) {
+			s.transferLeader(s.parentID, s.other)
+			// Neither shard's sweeper gets an answer from the other shard.
+			dropped := s.Network.Drop(func(p *Packet) bool {
+				return txnSteps["release"].matchPacket(p) || matchResolution(pb.TxnResolution_KIND_DECIDE).matchPacket(p)
+			})
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, s.sendTxn(s.follower, newFullCheckout()))
+			s.RunFor(3 * pb.TxnAttemptLifetime)
+			s.Positive(s.other.Node().GetTxnStats().LockCount)
+			dropped.Release()
+			s.RunFor(pb.TxnAttemptLifetime)
+			s.requireOwner(rightSeat, "first")
 		})
-		s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, s.sendTxn(s.follower, newFullCheckout()))
-		s.RunFor(3 * pb.TxnAttemptLifetime)
-		s.Positive(s.other.Node().GetTxnStats().LockCount)
-		dropped.Release()
-		s.RunFor(pb.TxnAttemptLifetime)
-		s.requireOwner(rightSeat, "first")
 	})
 }
 
 func TestRepeatedPrepareIsNotCommittedAgainInChild(t *testing.T) {
-	runScenario(t, func(base *scenario) {
-		s := newTxnScenario(base)
-		var prepare *Packet
-		s.Network.Drop(func(p *Packet) bool {
-			if txnSteps["prepare"].matchPacket(p) {
-				prepare = p
-			}
-			return false
-		})
-		s.holdStep(txnSteps["forget"], addOperations(newCheckout("first", homeSeat), newBoundedIncrement(rightPartition, 10)))
-		s.splitAt(8)
-		s.Network.Deliver(prepare)
-		s.WaitUntil("the prepare locks again", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
-		s.Equal(1, s.leader.Node().GetTxnStats().DecisionCount)
-		s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
-	}, withHomeShard, withUniformDisks, withReservations)
+	runForEachVersion(t, func(t *testing.T, withVersion scenarioOption) {
+		runScenario(t, func(base *scenario) {
+			s := newTxnScenario(base)
+			var prepare *Packet
+			s.Network.Drop(func(p *Packet) bool {
+				if txnSteps["prepare"].matchPacket(p) {
+					prepare = p
+				}
+				return false
+			})
+			// The first increment keeps the home in the first partition.
+			s.holdStep(txnSteps["forget"], addOperations(newCheckout("first", homeSeat), newBoundedIncrement(homePartition, 10), newBoundedIncrement(rightPartition, 10)))
+			s.splitAt(8)
+			s.Network.Deliver(prepare)
+			s.WaitUntil("the prepare locks again", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
+			s.Equal(1, s.leader.Node().GetTxnStats().DecisionCount)
+			s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
+		}, withHomeShard, withUniformDisks, withVersion)
+	})
 }
 
 func TestPrepareAfterAbortDoesNotLockForever(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
-		operation, held := s.holdStep(txnSteps["prepare"], newFullCheckout())
-		s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, operation)
-		s.RunFor(100 * time.Millisecond)
-		held.Release()
-		s.WaitUntil("the late prepare locks", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
-		s.TxnHistory.waitUntilResolved()
-		s.requireOwner(rightSeat, "")
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenario(t, func(s txnScenario) {
+			operation, held := s.holdStep(txnSteps["prepare"], newFullCheckout())
+			s.requireOutcome(pb.Outcome_OUTCOME_REJECTED, operation)
+			s.RunFor(100 * time.Millisecond)
+			held.Release()
+			s.WaitUntil("the late prepare locks", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
+			s.TxnHistory.waitUntilResolved()
+			s.requireOwner(rightSeat, "")
+		})
 	})
 }
 
 func TestLostReplyToCommitIsNeverDefiniteFailure(t *testing.T) {
-	runTxnScenario(t, func(s txnScenario) {
-		operation, resume := s.prepareTxn(newFullCheckout())
-		lost := s.Network.Drop(func(p *Packet) bool { return p.From == s.leader && len(p.Message.ForwardReply.GetResponses()) > 0 })
-		resume()
-		s.WaitUntil("the home has committed", func() bool { return len(lost.Packets) > 0 })
-		s.leader.Kill()
-		s.requireOutcome(pb.Outcome_OUTCOME_UNKNOWN, operation)
-		s.requireOwner(rightSeat, "first")
+	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
+		runTxnScenario(t, func(s txnScenario) {
+			operation, resume := s.prepareTxn(newFullCheckout())
+			lost := s.Network.Drop(func(p *Packet) bool { return p.From == s.leader && len(p.Message.ForwardReply.GetResponses()) > 0 })
+			resume()
+			s.WaitUntil("the home has committed", func() bool { return len(lost.Packets) > 0 })
+			s.leader.Kill()
+			s.requireOutcome(pb.Outcome_OUTCOME_UNKNOWN, operation)
+			s.requireOwner(rightSeat, "first")
+		})
 	})
 }
 
