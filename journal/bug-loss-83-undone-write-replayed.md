@@ -37,7 +37,7 @@ A restore records those entries in the shards of their ranges before it loads an
 
 A target below cluster version 4 cannot store the entries. It gets no results instead, and rejects unknown keys until they would have expired.
 
-**Cost.** A restore reads the sections that have such entries once more. **Limit.** Nodes of v0.5.0 that verify a piece do not report the entries, and that release has no such check at all.
+**Cost.** A restore reads the sections that have such entries once more.
 
 **Tests.** `TestRestoredClusterRejectsRetryOfWriteThatPrefixRestoreHadUndone` uses real processes: a backup, a per-shard backup of its copy, and an archive, each into other shards. `TestBackupCarriesUndoneWritesAmongOrderedResults` and `TestClusterThatCannotRecordUndoneWritesReplaysNoResultOfBackup` cover the rest.
 
@@ -50,3 +50,13 @@ The shard now records the replacement itself when a run marks its keys as loaded
 **Cost.** After a prefix restore by the old command, the retries of the writes that it kept are rejected too, and a second restore may need `--force`.
 
 **Tests.** `TestRestoreThatRecordsNoReplacementRejectsEveryEarlierReplay` and `TestBackupCarriesUndoneWritesAmongOrderedResults`.
+
+## Nodes of v0.5.0 as the target
+
+A model reviewer restored such a backup into nodes of v0.5.0, and the undone write replayed as applied. Those nodes verify the pieces for the command, but do not report the entries, so the fallback for a target below cluster version 4 never ran. Its test had let the command verify.
+
+A model fixed it. Below cluster version 4, the command itself searches each section that has results. The reviewer's script now gets `REASON_RESULTS_MISSING`. Omitting only the undone results was rejected for the reason above: a row does not name the written keys.
+
+**Cost.** Such a restore reads those sections once more. If it finds an entry, the target rejects every idempotency key for up to 10 minutes, also a new one.
+
+**Test.** `TestNodeOfLatestReleaseReplaysNoWriteThatPrefixRestoreHadUndone` failed without it.

@@ -56,3 +56,15 @@ func TestFirstReleaseVerifiesBackupOfRestoredCluster(t *testing.T) {
 	output, err := exec.CommandContext(harness.NewContext(t), release, "restore", "--verify-only", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
+
+func TestNodeOfLatestReleaseReplaysNoWriteThatPrefixRestoreHadUndone(t *testing.T) {
+	t.Parallel()
+	source, before, after := harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir(), t.TempDir()
+	hold := []string{"put", "seat/1", "held", "--idempotency-key", "cart"}
+	for _, command := range [][]string{{"backup", before}, hold, {"restore", before, "--replace", "--prefix", "seat/"}, {"backup", after}} {
+		harness.RunOn(t, source, command...).RequireSuccess(t)
+	}
+	_, endpoint := harness.FoundCluster(t, harness.BuildRelease(t, harness.LatestRelease), 1)
+	harness.Run(t, "--endpoints", endpoint, "restore", after).RequireSuccess(t)
+	harness.Run(t, append(hold, "--endpoints", endpoint)...).RequireFailure(t, exitUnavailable, "lacks its idempotency keys")
+}

@@ -32,6 +32,8 @@ type NodeReaders struct {
 	cluster *ClusterSource
 	nodeIDs []ids.NodeID
 	notify  func(message string)
+	// reportsUndoneWrites means that every node sets pb.PieceSection.HasUndoneWrites.
+	reportsUndoneWrites bool
 
 	notice sync.Once
 	// failureTimes maps an ids.NodeID to the time of its last failure, and sources a *Piece to its *pb.PieceSource.
@@ -42,9 +44,11 @@ type NodeReaders struct {
 // notify receives a message the first time that the command reads in place of a node.
 func NewNodeReaders(ctx context.Context, admin *adminclient.Client, notify func(message string)) *NodeReaders {
 	r := &NodeReaders{cluster: &ClusterSource{Admin: admin}, notify: notify}
-	if err := r.cluster.refreshAddresses(ctx); err != nil {
+	cluster, err := r.cluster.refreshAddresses(ctx)
+	if err != nil {
 		notify("this command reads the whole backup, because it cannot list the nodes: " + status.Convert(err).Message())
 	}
+	r.reportsUndoneWrites = ids.DecodeClusterVersion(cluster.GetClusterVersion()).Allows(ids.FeatureRestoreHistory)
 	for id := range r.cluster.addresses.Range {
 		r.nodeIDs = append(r.nodeIDs, id.(ids.NodeID))
 	}
@@ -102,7 +106,11 @@ func (r *NodeReaders) verifyPiece(
 		request := &pb.VerifyPieceRequest{Source: source, SectionBytes: sectionBytes}
 		return visitStream(ctx, node.VerifyPiece, request, func(response *pb.VerifyPieceResponse) error {
 			timer.Reset(sectionTimeout)
-			return visit(response.Section.CloneVT())
+			verified := response.Section.CloneVT()
+			if !r.reportsUndoneWrites {
+				verified.HasUndoneWrites = verified.HasIdempotencyResults
+			}
+			return visit(verified)
 		})
 	})
 }

@@ -43,7 +43,7 @@ func (s *ClusterSource) ListRoutes(ctx context.Context, span keys.Range) ([]*pb.
 // CaptureCluster implements Source.
 func (s *ClusterSource) CaptureCluster(ctx context.Context) (*pb.CaptureClusterResponse, error) {
 	// The addresses are read first, so that the pieces need no system shard.
-	if err := s.refreshAddresses(ctx); err != nil {
+	if _, err := s.refreshAddresses(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, captureCallTimeout)
@@ -102,18 +102,18 @@ func visitStream[Request, Response any](
 	return err
 }
 
-func (s *ClusterSource) refreshAddresses(ctx context.Context) error {
+func (s *ClusterSource) refreshAddresses(ctx context.Context) (*pb.GetClusterResponse, error) {
 	cluster, err := s.Admin.GetCluster(ctx, &pb.GetClusterRequest{})
 	for _, node := range cluster.GetNodes() {
 		s.addresses.Store(ids.NodeID(node.Node.GetId()), node.Node.GetAddress())
 	}
-	return err
+	return cluster, err
 }
 
 func (s *ClusterSource) callNode(ctx context.Context, nodeID ids.NodeID, call func(*adminclient.Client) error) error {
 	address, isKnown := s.addresses.Load(nodeID)
 	if !isKnown {
-		if err := s.refreshAddresses(ctx); err != nil {
+		if _, err := s.refreshAddresses(ctx); err != nil {
 			return err
 		}
 		if address, isKnown = s.addresses.Load(nodeID); !isKnown {
