@@ -46,6 +46,12 @@ import (
 // shutdownTimeout bounds the wait for clients' requests during a graceful stop.
 const shutdownTimeout = 5 * time.Second
 
+// stopTimeout bounds the whole graceful stop, which waits for disk I/O that cannot be canceled.
+const stopTimeout = 30 * time.Second
+
+// ErrStopTimeout means that the node still runs, so the caller must end the process. A restart recovers as after a crash.
+var ErrStopTimeout = errors.New("the graceful stop has timed out")
+
 // ErrWrongCluster marks a data directory that belongs to another cluster than the configured one.
 var ErrWrongCluster = errors.New("refusing to start")
 
@@ -67,9 +73,30 @@ type daemon struct {
 
 // Run runs a node until ctx ends, then stops it gracefully. config must be
 // complete. If the node can no longer trust its disk, Run ends the process.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
 	config.configureProcess()
 	defer config.LogSink.Flush()
+	return runWithStopTimeout(ctx, config, stopTimeout)
+}
+
+// runWithStopTimeout returns at most timeout after ctx has ended.
+func runWithStopTimeout(ctx context.Context, config Config, timeout time.Duration) error {
+	results := make(chan error, 1)
+	go func() { results <- runNode(ctx, config) }()
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-results:
+		return err
+	case <-time.After(timeout):
+		return fmt.Errorf("%w after %v; check the disk of %s", ErrStopTimeout, timeout, config.DataDirectory)
+	}
+}
+
+func runNode(ctx context.Context, config Config) (err error) {
 	diskio.GrowFileTable()
 	d := &daemon{config: config, generation: readMachineGeneration(config)}
 	if config.CertsDirectory != "" {

@@ -1,10 +1,17 @@
 package daemon
 
 import (
+	"context"
+	"io"
+	"log/slog"
 	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/cluster/bootstrap"
 )
 
 func TestCompleteGuardsListeners(t *testing.T) {
@@ -38,4 +45,25 @@ func TestCompleteGuardsListeners(t *testing.T) {
 			require.Equal(t, hostName, config.Machine)
 		}
 	}
+}
+
+func TestStopEndsWhileDiskReadHangs(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir(), Logging: NewLogging(io.Discard, slog.LevelInfo, slog.NewTextHandler)}
+	path := bootstrap.GetRecordPath(config.DataDirectory)
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	results := make(chan error, 1)
+	go func() { results <- runWithStopTimeout(ctx, config, time.Millisecond) }()
+	// This returns once the node has opened the FIFO. Its read then blocks until writer is closed.
+	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.WriteString("corrupt record") // The node then ends with an error.
+	require.NoError(t, err)
+	require.Never(t, func() bool { return len(results) > 0 }, 50*time.Millisecond, time.Millisecond)
+
+	cancel()
+	require.Eventually(t, func() bool { return len(results) > 0 }, 10*time.Second, time.Millisecond)
+	require.ErrorIs(t, <-results, ErrStopTimeout)
 }

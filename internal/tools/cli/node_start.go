@@ -59,6 +59,8 @@ leaderships, finishes its requests and exits.`,
 			heap.FollowAllocation(command.Context())
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
+			} else if errors.Is(err, daemon.ErrStopTimeout) {
+				return withExitCode(exitFailure, err)
 			}
 			return err
 		},
