@@ -9,3 +9,5 @@ A model reviewer found it by reading, and a model fixed it. It was not run on re
 **Test.** `TestUndoneWritesOutlastEachRejectedReplay` failed without it.
 
 **What remains.** Replays whose checks do not reach the shard renew only the row. The record is then dropped too early only if that lasts until it expires, and a restore or a backup precedes the next check.
+
+`TestKnownBugUncheckedReplaysOutlastUndoneWrites` shows that with two evaluators. The row can be renewed without limit, so no longer expiry closes it. The row would have to keep the time of its first write, and a shard the time through which it has dropped records. Neither was built.

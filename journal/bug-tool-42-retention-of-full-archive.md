@@ -7,3 +7,5 @@ Found by a model tester of the operator's tools. Fixed by a model.
 **Fix.** If the location holds this cluster's archive and that is running, the command writes nothing. A node that cannot write there appears in `archive status`.
 
 **Test.** `TestRetentionChangesWithoutWriteToArchive` fails without it. The tester's script, on a full tmpfs, passes.
+
+**What remains.** A model reviewer filled a volume of 24 MB, and a model repeated that. It held one base of 1.5 MB for the busy shard, 21 MB of its log, and 1.2 MB of free space. Only a later base lets that log expire, and each attempt failed for lack of space. Deleting the log first would give up every restorable time after the base, for a new base that may still not fit, so that was not built. `TestKnownBugFullArchiveWithOneBaseIgnoresShorterRetention` shows it, and that a larger volume ends it.

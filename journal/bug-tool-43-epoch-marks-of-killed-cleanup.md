@@ -9,3 +9,5 @@ A model tester suspected it by reading. A model reproduced and fixed it.
 **Test.** `TestRepeatOfImportKilledInItsCleanupLeavesNoEpochMark` failed without it. It uses the fake cluster; the case was not run on real processes.
 
 **What remains.** A mark whose shard is down during the cleanup stays. If that import's keys are then recovered, the refusal is the same, and names its remedy.
+
+`TestKnownBugEpochMarkOfUnservedShardRefusesLaterImport` shows that. Keeping the cleanup mark until every epoch mark is gone was rejected: the next import of that input would count as a repeat, and write nothing.

@@ -19,6 +19,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func readValues(t *testing.T, store *client.Client) map[string]string {
@@ -338,4 +339,28 @@ func TestPrefixRestoreNamesOtherParticipantsOfOutsideHome(t *testing.T) {
 	require.ErrorIs(t, err, backup.ErrNeedsForce)
 	require.ErrorContains(t, err, `"cart/1"`)
 	require.ErrorContains(t, err, `"order/1"`)
+}
+
+func TestKnownBugPrefixRestoreRefusesForFirstPartitionThatWasOnlyRead(t *testing.T) {
+	t.Parallel()
+	cluster, archive := startCluster(t, 1, "p"), filepath.Join(t.TempDir(), "archive")
+	store := connect(t, cluster.Endpoints()...)
+	harness.RunOn(t, cluster, "archive", "start", archive).RequireSuccess(t)
+	directory := createBackup(t, cluster)
+	asOf := time.Now().Add(time.Second)
+	time.Sleep(time.Until(asOf) + time.Second)
+	_, err := store.Txn(t.Context(), []client.Op{client.OpGet("account/1"), client.OpIncrement("seat/sold", 1, client.WithMax(10))})
+	require.NoError(t, err)
+	source := []string{archive, "--as-of", asOf.Format(time.RFC3339Nano)}
+	require.Eventually(t, func() bool {
+		return harness.Run(t, append([]string{"restore", "--verify-only"}, source...)...).ExitCode == 0
+	}, time.Minute, 100*time.Millisecond)
+	refusalCount := 0
+	for _, source := range [][]string{source, {directory}} {
+		if result := harness.RunOn(t, cluster, append([]string{"restore", "--replace", "--prefix", "seat/"}, source...)...); result.ExitCode != 0 {
+			result.RequireFailure(t, exitConflict, `"account/1"`)
+			refusalCount++
+		}
+	}
+	knownbugs.ExpectFailure(t, "TOOL-48", refusalCount > 0, fmt.Sprintf("%d of 2 restores of the only written partition were refused", refusalCount))
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // The backup has the participant through version 5, and the homes before "p" through version 2.
@@ -146,4 +148,40 @@ func TestOnlyTakeOverEndsRunThatHasClearedKeys(t *testing.T) {
 	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 2, pb.RestoreStep_ACTION_MARK_LOADED)
 	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 3, pb.RestoreStep_ACTION_TAKE_OVER)
 	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 3, pb.RestoreStep_ACTION_FENCE)
+}
+
+// The replays renew the row in home, but their checks do not reach restored.
+func TestKnownBugUncheckedReplaysOutlastUndoneWrites(t *testing.T) {
+	home, restored := newTestShard(t), newTestShard(t)
+	deleteRange := func() *pb.Response {
+		return home.executeRequest(&pb.Request{DeleteRange: &pb.DeleteRangeRequest{
+			Start: []byte("order"), End: []byte("table"), IdempotencyKey: []byte("id"), IsRemainder: true,
+		}})
+	}
+	restore := func(runID uint64, start, end string) {
+		for _, action := range []pb.RestoreStep_Action{
+			pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_RECORD_REPLACEMENT, pb.RestoreStep_ACTION_RELEASE,
+		} {
+			fence := &pb.RestoreFence{Start: []byte(start), End: []byte(end), RestoreId: runID, RunId: runID}
+			require.Nil(t, restored.executeRequest(&pb.Request{RestoreStep: &pb.RestoreStep{Action: action, Fence: fence}}).Failure)
+		}
+	}
+	checkReplay := func() *pb.Failure {
+		replayed := deleteRange()
+		require.True(t, replayed.Replayed)
+		write := &pb.ReplayedWrite{Version: replayed.Version, WrittenByMicros: replayed.WrittenByMicros}
+		return restored.executeSeatStep(1, pb.RestoreStep_ACTION_CHECK_REPLAY, write).Failure
+	}
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, deleteRange().Outcome)
+	restore(1, "s", "t")
+	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay().GetReason())
+
+	for range 5 {
+		home.now = home.now.Add(pb.IdempotencyWindow / 2)
+		require.True(t, deleteRange().Replayed)
+	}
+	restored.now = home.now
+	restore(2, "x", "y")
+	failure := checkReplay()
+	knownbugs.ExpectFailure(t, "LOSS-109", failure == nil, fmt.Sprintf("the check of the undone range delete's replay has the failure %v", failure))
 }

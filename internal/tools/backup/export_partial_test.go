@@ -2,17 +2,21 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/partitionread"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // outageStore has one page for each record. Its keys do not serve, are locked, or interrupt the export.
@@ -112,4 +116,29 @@ func TestPartialExportFailsAtLaterLocksUnlessNodeIsOld(t *testing.T) {
 		require.Positive(t, store.scanCount)
 		require.Equal(t, isOld, store.scanCount == 1)
 	}
+}
+
+// unnamedLockStore rejects a scan of a stuck lock as a node of v0.5.0 does, without its partition.
+type unnamedLockStore struct{ *countingStore }
+
+func (s unnamedLockStore) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error) {
+	page, err := s.countingStore.ScanSnapshotPage(ctx, start, end, cursor, limit)
+	if getLockedPartition(err) != "" {
+		err = &client.RejectedError{Reason: client.ReasonOverloaded}
+	}
+	return page, err
+}
+
+func TestKnownBugStuckLockOnOldNodeStopsPartialExport(t *testing.T) {
+	var exportError error
+	synctest.Test(t, func(t *testing.T) {
+		store := unnamedLockStore{&countingStore{outageStore: newOutageStore("seat#1", "zone"), isOld: true}}
+		store.lockedPartition = "seat#"
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		partial, err := NewPartialStore(ctx, store, keys.Range{}, func(string) {})
+		require.NoError(t, err)
+		exportError = ExportFile(ctx, partial, keys.Range{}, filepath.Join(t.TempDir(), "export"), false, new(Progress))
+	})
+	knownbugs.ExpectFailure(t, "LOSS-105", exportError != nil, fmt.Sprint("the export ended with: ", exportError))
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // leaderlessSource serves no shard until electionTime.
@@ -74,4 +76,18 @@ func TestBackupNamesKeysThatLostShardKeepsLocked(t *testing.T) {
 		_, err = openBackup(t.Context(), directory, keys.GetPartitionRange(lockedKey))
 		require.Equal(t, isPartial, errors.Is(err, ErrPartial))
 	}
+}
+
+// The fake cluster, like a node of v0.5.0, never sets locked_keys, so any of its keys may lack an acknowledged write.
+func TestKnownBugPartialBackupThroughOldNodeNamesNoLockedKey(t *testing.T) {
+	source, directory, key := newFilledSource(t, newFakeCluster("\x40")), t.TempDir(), []byte("\x01seat")
+	if source.earlier = nil; source.findLostRoute(key) != nil {
+		key = key[1:]
+	}
+	_, err := Create(t.Context(), source, directory, CreateOptions{PerShard: true}, new(Progress))
+	require.NoError(t, err)
+	if _, err = openBackup(t.Context(), directory, keys.GetPartitionRange(key)); err != nil {
+		require.ErrorIs(t, err, ErrPartial)
+	}
+	knownbugs.ExpectFailure(t, "LOSS-105", err == nil, fmt.Sprintf("opening the backup for the key %q, which may be locked, ended with: %v", key, err))
 }
