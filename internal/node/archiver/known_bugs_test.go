@@ -33,12 +33,12 @@ func TestKnownBugFullArchiveWithOneBaseIgnoresShorterRetention(t *testing.T) {
 	var lag time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		store := &boundedStore{}
-		store.maxObjectCount.Store(20)
+		store.maxObjectCount.Store(8)
 		node := newFakeNode(t, store)
 		measureLag := func() time.Duration {
-			for range 36 {
+			for range 8 {
 				node.appendEntries(500) // No later segment replaces this one.
-				node.runFor(5 * time.Second)
+				node.runFor(20 * time.Second)
 			}
 			return node.Runtime.Now().Sub(node.getRestorableTime())
 		}
@@ -50,7 +50,7 @@ func TestKnownBugFullArchiveWithOneBaseIgnoresShorterRetention(t *testing.T) {
 
 		store.maxObjectCount.Store(1000)
 		require.Less(t, measureLag(), time.Minute)
-		require.Less(t, len(store.ListObjects("")), 20, "the new retention must fit the original volume")
+		require.Less(t, len(store.ListObjects("")), 8, "the new retention must fit the original volume")
 	})
-	knownbugs.ExpectFailure(t, "TOOL-42", lag > time.Minute, fmt.Sprintf("3 minutes after the retention was shortened, the archive lags by %v", lag))
+	knownbugs.ExpectFailure(t, "TOOL-42", lag > time.Minute, fmt.Sprintf("160 s after the retention was shortened, the archive lags by %v", lag))
 }
