@@ -18,6 +18,8 @@ const (
 	readRowKeyPrefix = pb.ReservedIdempotencyKeyPrefix + "records-of-gets/"
 	// A read row outlasts the deadline of its write by readRowGraceDuration.
 	readRowGraceDuration = time.Second
+	// A table's limit falls as other tables grow, so the records of gets also stop at maxReadPoolShare of the node's pool.
+	maxReadPoolShare = 0.25
 )
 
 var noRoomForReads = &pb.Failure{
@@ -55,8 +57,8 @@ func countReadBytes(reads []*pb.Record) (byteCount int) {
 // needsReadRow reports whether the retry table lacks room for reads, the records of write's result.
 func (e *Evaluator) needsReadRow(write *Write, reads []*pb.Record) bool {
 	byteCount := countReadBytes(reads)
-	return e.maxRetryBytes > 0 && byteCount > maxInlineReadBytes && e.retries.ownBytes+byteCount > e.maxRetryBytes/2 &&
-		write.readRow != nil && e.clusterVersion.Allows(ids.FeatureSharedReadValues)
+	return e.maxRetryBytes > 0 && byteCount > maxInlineReadBytes && write.readRow != nil && e.clusterVersion.Allows(ids.FeatureSharedReadValues) &&
+		(e.retries.ownBytes+byteCount > e.maxRetryBytes/2 || e.getRetryPoolShare() > maxReadPoolShare)
 }
 
 func (e *Evaluator) putReadRow(write *Write, reads []*pb.Record) {

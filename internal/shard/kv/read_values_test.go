@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 const testRetryLimit = 2 << 20
@@ -141,6 +142,19 @@ func TestBurstOfGetsIsNeverRefused(t *testing.T) {
 		require.True(t, responses[index].EqualVT(s.execute(checkout)))
 	}
 	require.Equal(t, "60", string(s.get("e#sold").Value))
+}
+
+// The table's limit falls as other shards take the pool.
+func TestGetsLeaveRoomInPoolOfOtherShards(t *testing.T) {
+	s, pool := newTestShard(t), budget.NewPool(4*testRetryLimit)
+	s.evaluator.retryPool = pool
+	s.evaluator.SetRetryLimit(testRetryLimit)
+	pool.NewAccount().Set(2 * testRetryLimit)
+	burst := s.newBurstOfGets(10)
+	for _, checkout := range burst {
+		require.Len(t, s.execute(checkout).Records[0].Value, 64<<10)
+	}
+	require.Less(t, s.evaluator.retries.GetSize(), len(burst)*maxInlineReadBytes)
 }
 
 func TestRefusalOfGetsHoldsNoWatermarkBelowResults(t *testing.T) {
