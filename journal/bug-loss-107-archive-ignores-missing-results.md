@@ -10,4 +10,6 @@ A model tester suspected it by reading. A model reproduced and fixed it.
 
 **Test.** `TestStateOfArchiveLacksResultsThatWereMarkedMissingAfterItsBase`, on real processes, failed without it.
 
+A model reviewer suspected that a stored value with the client's bytes would count as the mark. It only causes the decoding, as `TestValueWithReservedClientIDDoesNotMarkResultsMissing` shows.
+
 **Cost.** The restored cluster rejects unknown keys until 10 minutes after the restored time, even if the mark ended sooner.

@@ -77,14 +77,20 @@ func (e *Evaluator) addUndoneWrites(step *pb.RestoreStep, part keys.Range, lastV
 }
 
 // renewUndoneWrites makes the entries of part outlast the row of a range delete, which its rejected replay has renewed in another shard.
+// It renews whole entries, because renewing only part would add two entries for each replay.
 func (e *Evaluator) renewUndoneWrites(part keys.Range) {
 	const renewalInterval = time.Minute
 	expiry := e.ttlBase.Add(maxIdempotencyWindow)
-	for _, undone := range slices.Clone(e.txns.ListUndoneWrites(part)) {
-		if ids.Timestamp(undone.ExpiryMicros) < expiry {
-			renewed := undone.CloneVT()
-			renewed.ExpiryMicros = int64(expiry.Add(renewalInterval))
-			e.logTxnChange(&statepb.TxnChange{UndoneWrites: renewed})
+	needsRenewal := func(undone *statepb.UndoneWrites) bool {
+		return ids.Timestamp(undone.ExpiryMicros) < expiry && undone.Range().Overlaps(part)
+	}
+	if !slices.ContainsFunc(e.txns.ListUndoneWrites(part), needsRenewal) {
+		return
+	}
+	for _, undone := range e.txns.ListUndoneWrites(e.keyRange) {
+		if needsRenewal(undone) {
+			undone.ExpiryMicros = int64(expiry.Add(renewalInterval))
+			e.logTxnChange(&statepb.TxnChange{UndoneWrites: undone})
 		}
 	}
 }

@@ -119,15 +119,19 @@ func (s *testShard) executeSeatStep(runID uint64, action pb.RestoreStep_Action, 
 	}})
 }
 
+func (s *testShard) replaceSeats() {
+	for _, action := range []pb.RestoreStep_Action{
+		pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_RECORD_REPLACEMENT, pb.RestoreStep_ACTION_RELEASE,
+	} {
+		require.Equal(s.t, pb.Outcome_OUTCOME_APPLIED, s.executeSeatStep(1, action, nil).Outcome)
+	}
+}
+
 // Each replay of a range delete renews its row, in a shard that may not know of the restore.
 func TestUndoneWritesOutlastEachRejectedReplay(t *testing.T) {
 	s := newTestShard(t)
 	replayed := &pb.ReplayedWrite{Version: s.execute(newIncrement("seat", 1)).Version, WrittenByMicros: int64(s.now)}
-	for _, action := range []pb.RestoreStep_Action{
-		pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_RECORD_REPLACEMENT, pb.RestoreStep_ACTION_RELEASE,
-	} {
-		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.executeSeatStep(1, action, nil).Outcome)
-	}
+	s.replaceSeats()
 	for range 4 {
 		s.now = s.now.Add(pb.IdempotencyWindow - time.Minute)
 		require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, s.executeSeatStep(1, pb.RestoreStep_ACTION_CHECK_REPLAY, replayed).Failure.GetReason())
@@ -184,4 +188,24 @@ func TestKnownBugUncheckedReplaysOutlastUndoneWrites(t *testing.T) {
 	restore(2, "x", "y")
 	failure := checkReplay()
 	knownbugs.ExpectFailure(t, "LOSS-109", failure == nil, fmt.Sprintf("the check of the undone range delete's replay has the failure %v", failure))
+}
+
+// Each flush, split and backup processes every entry.
+func TestRejectedReplaysDoNotFragmentUndoneWrites(t *testing.T) {
+	s := newTestShard(t)
+	replayed := &pb.ReplayedWrite{Version: s.execute(newIncrement("seat", 1)).Version, WrittenByMicros: int64(s.now)}
+	s.replaceSeats()
+	for index := range byte(10) {
+		s.now = s.now.Add(time.Minute)
+		response := s.executeRequest(&pb.Request{RestoreStep: &pb.RestoreStep{
+			Action: pb.RestoreStep_ACTION_CHECK_REPLAY, ReplayedWrite: replayed,
+			Fence: &pb.RestoreFence{Start: []byte{'s', index}, End: []byte{'s', index, 0}, RestoreId: 1, RunId: 1},
+		}})
+		require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, response.Failure.GetReason())
+	}
+	s.applyAll()
+	entries := s.newLockingReader().Locks.ListUndoneWrites(keys.Range{})
+	require.Len(t, entries, 1)
+	require.Equal(t, keys.Range{Start: []byte("s"), End: []byte("t")}, entries[0].Range())
+	require.GreaterOrEqual(t, entries[0].ExpiryMicros, int64(s.now.Add(maxIdempotencyWindow)))
 }
