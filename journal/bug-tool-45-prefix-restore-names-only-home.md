@@ -10,4 +10,6 @@ Found by a model tester of the operator's tools. Fixed by a model.
 
 **Tests.** `TestLaterTxnsIncludeOtherParticipantsOfOutsideHome` and `TestPrefixRestoreNamesOtherParticipantsOfOutsideHome` failed without it. The tester's script passes.
 
+**A regression**, which a model reviewer found on real processes. Each read of the homes' logs began at the restored time, also the one under the fences. With 300 MB of log, and S3 at 4 MB/s a response, the seats rejected requests for 21.7 s, not 2.1 s. The read now begins at the hybrid time of the earliest intent that lacks its decision, since no commit has a lower one. The reviewer's script then gave 2.0 s. `TestLaterTxnsSkipLogOfHomeBeforeIntent` failed without it. What the homes have logged since that intent is still read under the fences.
+
 **Cost.** Links may also name keys of those homes' other transactions. A home that is down delays each check by up to 10 s, which with `--force` includes the one under the fences. That, or a certificate that does not cover the home, gives a warning.

@@ -1,6 +1,7 @@
 package pointintime
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -25,21 +26,28 @@ type LaterTxns struct {
 	ranges keys.RangeSet
 	from   ids.Timestamp
 	// homes has the unreleased intents of the ranges, by partition.
-	homes map[intentKey]string
+	homes map[intentKey]attemptHome
 	// outsideHomes has the committed attempts whose decisions, which list their participants, have yet to be read.
-	outsideHomes map[pb.TxnAttemptID]string
+	outsideHomes map[pb.TxnAttemptID]attemptHome
+}
+
+// attemptHome locates the decision of an attempt.
+type attemptHome struct {
+	partition string
+	// minTime bounds the hybrid time of a commit, which is at least that of each of its intents.
+	minTime ids.Timestamp
 }
 
 // NewLaterTxns takes ranges of the state, and reads nothing.
 func (s *State) NewLaterTxns(ranges keys.RangeSet) *LaterTxns {
-	l := &LaterTxns{OutsidePartitions: map[string]bool{}, state: s, ranges: ranges, from: s.Time + 1, homes: map[intentKey]string{}}
-	l.outsideHomes = map[pb.TxnAttemptID]string{}
+	l := &LaterTxns{OutsidePartitions: map[string]bool{}, state: s, ranges: ranges, from: s.Time + 1, homes: map[intentKey]attemptHome{}}
+	l.outsideHomes = map[pb.TxnAttemptID]attemptHome{}
 	for _, part := range s.Parts {
 		l.Ends = append(l.Ends, piece.Descriptor{Start: part.Start, End: part.End, LastVersion: part.Piece.LastVersion})
 	}
 	for intent := range s.intents.table.Intents {
 		if s.intents.commits[intent.Attempt.ID()].Version == 0 {
-			l.addChange(&statepb.TxnChange{Intent: intent})
+			l.addChange(&statepb.TxnChange{Intent: intent}, l.from)
 		}
 	}
 	return l
@@ -59,7 +67,7 @@ func (l *LaterTxns) ReadLog(ctx context.Context) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		lastVersions[at.shard.Id] = max(lastVersions[at.shard.Id], command.Entry.LastVersion)
-		return visitTxnChanges(command.Entry.TxnChanges, l.addChange)
+		return visitTxnChanges(command.Entry.TxnChanges, func(change *statepb.TxnChange) { l.addChange(change, at.time) })
 	}
 	search.visitEnd = func(_ context.Context, last position) error {
 		mutex.Lock()
@@ -77,8 +85,10 @@ func (l *LaterTxns) ReadLog(ctx context.Context) error {
 // readDecisions adds the participants of outsideHomes, because an intent names only its home.
 func (l *LaterTxns) readDecisions(ctx context.Context) error {
 	var homes []keys.Range
+	from := endOfTime
 	for _, home := range l.outsideHomes {
-		homes = append(homes, keys.Range{Start: []byte(home), End: keys.Successor([]byte(home))})
+		homes = append(homes, keys.Range{Start: []byte(home.partition), End: keys.Successor([]byte(home.partition))})
+		from = min(from, home.minTime)
 	}
 	if len(homes) == 0 {
 		return nil
@@ -88,7 +98,7 @@ func (l *LaterTxns) readDecisions(ctx context.Context) error {
 		return err
 	}
 	var mutex sync.Mutex
-	search := &traversal{reader: l.state.reader, from: l.state.Time + 1, until: endOfTime}
+	search := &traversal{reader: l.state.reader, from: from, until: endOfTime}
 	search.visitEnd = func(context.Context, position) error { return nil }
 	search.visit = func(_ position, command *statemachine.Command) error {
 		return visitTxnChanges(command.Entry.TxnChanges, func(change *statepb.TxnChange) {
@@ -106,11 +116,12 @@ func (l *LaterTxns) readDecisions(ctx context.Context) error {
 }
 
 // addChange may get a change more than once.
-func (l *LaterTxns) addChange(change *statepb.TxnChange) {
+func (l *LaterTxns) addChange(change *statepb.TxnChange, entryTime ids.Timestamp) {
 	switch {
 	case change.Intent != nil:
 		if partition := keys.Partition(change.Intent.Locks[0].Key); l.ranges.Contains(partition) {
-			l.homes[intentKey{change.Intent.Attempt.ID(), string(partition)}] = string(change.Intent.Attempt.Home)
+			key := intentKey{change.Intent.Attempt.ID(), string(partition)}
+			l.homes[key] = cmp.Or(l.homes[key], attemptHome{string(change.Intent.Attempt.Home), entryTime})
 		}
 	case change.RenewedLinks != nil && len(l.ranges.Intersect(change.RenewedLinks.Range())) > 0:
 		for _, other := range change.RenewedLinks.Others {
@@ -118,8 +129,8 @@ func (l *LaterTxns) addChange(change *statepb.TxnChange) {
 		}
 	case change.Release != nil:
 		key := intentKey{pb.TxnAttemptID{High: change.Release.IdHigh, Low: change.Release.IdLow}, string(keys.Partition(change.Release.Key))}
-		if home, isInside := l.homes[key]; isInside && change.LinkVersion != 0 && !l.ranges.Contains([]byte(home)) {
-			l.OutsidePartitions[home], l.outsideHomes[key.id] = true, home
+		if home, isInside := l.homes[key]; isInside && change.LinkVersion != 0 && !l.ranges.Contains([]byte(home.partition)) {
+			l.OutsidePartitions[home.partition], l.outsideHomes[key.id] = true, home
 		}
 		delete(l.homes, key)
 	case change.Decision.GetCommitVersion() != 0 && l.ranges.Contains(change.Decision.Attempt.GetHome()):

@@ -327,3 +327,31 @@ func TestLaterTxnsIncludeOtherParticipantsOfOutsideHome(t *testing.T) {
 	require.Equal(t, map[string]bool{"cart/1": true, "order/1": true}, later.OutsidePartitions)
 	require.False(t, later.LacksDecisions())
 }
+
+// A prefix restore repeats ReadLog while its keys are fenced.
+func TestLaterTxnsSkipLogOfHomeBeforeIntent(t *testing.T) {
+	const idleSegmentCount = 50
+	a, seats, intent := &testArchive{t: t}, newShard(3, "seat", ""), newIntent("seat/1", "cart/1")
+	attempt := intent.Intent.Attempt
+	a.addBase(newShard(2, "", "seat"), 1, 5)
+	a.addBase(seats, 1, 5)
+	for index := range uint64(idleSegmentCount) {
+		a.addSegment(2, 1+index, newIdleEntry(ids.Timestamp(15+index)))
+	}
+	// The decision has the lowest time that it can have, and is not in the last segment, which is always read.
+	a.addSegment(2, 1+idleSegmentCount, newTxnEntry(100, &statepb.TxnChange{Decision: &statepb.TxnDecision{
+		Attempt: attempt, CommitVersion: 7, Participants: []*pb.TxnParticipant{{Key: []byte("order/1")}},
+	}}))
+	a.addSegment(2, 2+idleSegmentCount, newIdleEntry(120))
+	a.addSegment(3, 1, newIdleEntry(15), newTxnEntry(100, intent), newIdleEntry(105))
+	state, err := a.replay(Options{Time: 10, Ranges: keys.RangeSet{seats.Range()}})
+	require.NoError(t, err)
+	later := state.NewLaterTxns(keys.RangeSet{seats.Range()})
+	require.NoError(t, later.ReadLog(t.Context()))
+
+	a.addSegment(3, 4, newTxnEntry(110, &statepb.TxnChange{Release: &statepb.TxnReference{IdLow: attempt.IdLow, Key: []byte("seat/1")}, LinkVersion: 7}))
+	a.segmentReadCount.Store(0)
+	require.NoError(t, later.ReadLog(t.Context()))
+	require.Equal(t, map[string]bool{"cart/1": true, "order/1": true}, later.OutsidePartitions)
+	require.LessOrEqual(t, a.segmentReadCount.Load(), int64(4))
+}
