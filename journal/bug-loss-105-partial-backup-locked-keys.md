@@ -12,6 +12,8 @@ Marking their partitions as missing, as an export does, was rejected: one lock w
 
 **Tests.** `TestReadNamesWritesThatOnlyLostShardCanDecide`, `TestBackupNamesKeysThatLostShardKeepsLocked`, and the tester's script.
 
+**A second form**, which a model reviewer found. After `--fill-from`, a prefix restore and `export --from-backup` accepted the backup, and did not name its locked keys. Both now name those of their ranges. `TestPrefixRestoreAndExportNameLockedKeysOfTheirRanges` failed without it.
+
 **Cost.** A backup with locked keys has format 4, which v0.5.0 refuses. A node of v0.5.0 names none.
 
 **What remains.** With nodes of v0.5.0 and the later command, the tester's script showed the bug in one of three runs with a recorded result: 67 of 26,752 acknowledged seats were missing. `export --partial` passed no lock in 60 s. Those nodes report no such key, and refusing every range that they serve would make a partial backup useless. `TestKnownBugPartialBackupThroughOldNodeNamesNoLockedKey` and `TestKnownBugStuckLockOnOldNodeStopsPartialExport` use fakes of those nodes.

@@ -66,6 +66,13 @@ func (m Manifest) ListLockedKeys() (locked [][]byte) {
 	return locked
 }
 
+// ListLockedKeysIn returns those of ListLockedKeys that lie in ranges.
+func (m Manifest) ListLockedKeysIn(ranges ...keys.Range) [][]byte {
+	return slices.DeleteFunc(m.ListLockedKeys(), func(key []byte) bool {
+		return !slices.ContainsFunc(ranges, func(span keys.Range) bool { return span.Contains(key) })
+	})
+}
+
 // checkCovers refuses a partial backup that lacks any key of ranges, or may lack a write of one.
 func (m Manifest) checkCovers(ranges ...keys.Range) error {
 	missing := slices.DeleteFunc(m.ListMissingRanges(), func(span keys.Range) bool { return !slices.ContainsFunc(ranges, span.Overlaps) })
@@ -73,10 +80,7 @@ func (m Manifest) checkCovers(ranges ...keys.Range) error {
 		return fmt.Errorf("%w: it lacks keys %v", ErrPartial, missing)
 	}
 	// The lost shards of a backup without missing ranges were declared lost for good, so nothing can decide its locked keys.
-	locked := slices.DeleteFunc(m.ListLockedKeys(), func(key []byte) bool {
-		return !slices.ContainsFunc(ranges, func(span keys.Range) bool { return span.Contains(key) })
-	})
-	if len(locked) > 0 && len(m.ListMissingRanges()) > 0 {
+	if locked := m.ListLockedKeysIn(ranges...); len(locked) > 0 && len(m.ListMissingRanges()) > 0 {
 		return fmt.Errorf("%w: %d locked keys may lack an acknowledged write, such as %.100q", ErrPartial, len(locked), locked[0])
 	}
 	return nil

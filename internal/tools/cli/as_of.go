@@ -57,12 +57,14 @@ func (o *globalOptions) exportFromBackup(command *cobra.Command, location string
 	if err != nil {
 		return err
 	}
+	var lockedKeys [][]byte
 	summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
 		source, err := openBackup(command, location, readOptions, keys.RangeSet{span}, progress)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
+		lockedKeys = source.Manifest.ListLockedKeysIn(span)
 		if err := source.VerifyPieces(command.Context(), progress); err != nil {
 			return err
 		} else if path == "-" {
@@ -70,8 +72,12 @@ func (o *globalOptions) exportFromBackup(command *cobra.Command, location string
 		}
 		return source.ExportFile(command.Context(), span, path, progress)
 	})
-	if err != nil || path == "-" {
+	if err != nil {
 		return err
+	}
+	if summary.LockedKeys = lockedKeys; path == "-" {
+		summary.printMissingRanges(command.ErrOrStderr())
+		return nil
 	}
 	return o.printSummary(command, summary)
 }

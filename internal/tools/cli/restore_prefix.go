@@ -62,12 +62,14 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 		return classifyTransferError(err)
 	}
 	defer replacement.Close()
+	var lockedKeys [][]byte
 	if _, err := runTransfer(command, "verified", func(progress *backup.Progress) error {
 		source, err := openBackup(command, location, read, options.Ranges, progress)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
+		lockedKeys = source.Manifest.ListLockedKeysIn(options.Ranges...)
 		return replacement.ReadBackup(ctx, source, store.ClusterID(), progress)
 	}); err != nil {
 		return err
@@ -76,5 +78,6 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 	if err != nil {
 		return err
 	}
+	summary.LockedKeys = lockedKeys
 	return o.printSummary(command, summary)
 }
