@@ -84,25 +84,36 @@ func TestBackupWithoutLockedResultRejectsOnlyItsKey(t *testing.T) {
 	require.Nil(t, restored.execute(txn).Failure)
 }
 
+// retryAbortedAttempt prepares an attempt in s, has home abort it, and returns the response to a retry with its idempotency key.
+func (s *testShard) retryAbortedAttempt(home *testShard, idempotencyKey string, beforeDecision func()) *pb.Response {
+	txn := newIncrement("order", 1)
+	txn.IdempotencyKey = []byte(idempotencyKey)
+	attempt, prepared := s.prepareWithResultLock(&pb.TxnResultLock{IdempotencyKey: txn.IdempotencyKey, Fingerprint: txn.ComputeFingerprint()})
+	beforeDecision()
+	decided := home.executeRequest(&pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}})
+	s.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, decided.GetCommit())})
+	return s.execute(txn)
+}
+
+func TestKnownBugRecoveredHomeRejectsKeyOfLaterAttempt(t *testing.T) {
+	first, home := newTestShard(t), newTestShard(t)
+	home.base.Retries.MarkResultsMissing(home.now)
+	home.changeLeader()
+	first.now, home.now = first.now.Add(5*time.Second), home.now.Add(5*time.Second)
+	failure := first.retryAbortedAttempt(home, "later", func() {}).Failure
+	knownbugs.ExpectFailure(t, "HANG-94", failure != nil, fmt.Sprint("the retry of an attempt that began 5 s after the recovery failed with ", failure))
+}
+
 // Other partitions may have the writes of an attempt whose commit the recovery has lost.
 func TestRecoveredHomeRejectsOnlyKeysOfUnfinishedAttempts(t *testing.T) {
 	first, home := newTestShard(t), newTestShard(t)
-	abortAttempt := func(idempotencyKey string, beforeDecision func()) *pb.Response {
-		txn := newIncrement("order", 1)
-		txn.IdempotencyKey = []byte(idempotencyKey)
-		attempt, prepared := first.prepareWithResultLock(&pb.TxnResultLock{IdempotencyKey: txn.IdempotencyKey, Fingerprint: txn.ComputeFingerprint()})
-		beforeDecision()
-		decided := home.executeRequest(&pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}})
-		first.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, decided.GetCommit())})
-		return first.execute(txn)
-	}
-	unfinished := abortAttempt("unfinished", func() {
+	unfinished := first.retryAbortedAttempt(home, "unfinished", func() {
 		first.now, home.now = first.now.Add(time.Minute), home.now.Add(time.Minute)
 		home.base.Retries.MarkResultsMissing(home.now)
 		home.changeLeader()
 	})
 	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, unfinished.Failure.GetReason())
 	first.now, home.now = first.now.Add(time.Minute), home.now.Add(time.Minute)
-	require.Nil(t, abortAttempt("later", func() {}).Failure)
+	require.Nil(t, first.retryAbortedAttempt(home, "later", func() {}).Failure)
 	require.Nil(t, home.commitWithRecord(0).Failure)
 }
