@@ -76,7 +76,8 @@ func (s *Store) providePart(part database.StatePart, parent *database.DB) (path 
 		if parent == nil {
 			return ErrClosed
 		}
-		return parent.Use(func() error { return link(makeTemporaryPath(parent, name)) })
+		// The parent's own flush may still be writing to name. Only a synced table gets the shared name.
+		return parent.Use(func() error { return link(makeTemporaryPath(parent, "shared-"+name)) })
 	}
 	// A leftover may be a link to a sibling's table, which a write would damage.
 	if err := files.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -92,3 +92,47 @@ func TestSharedStateIsWrittenOnceAndReachesEveryCopyOfItsStore(t *testing.T) {
 	require.Less(t, store.FileBytes(), int64(statePartBytes/2))
 	log.RequireStore(t, store, applied, keys.Range{})
 }
+
+func TestChildDoesNotLinkUnsyncedStatePartOfItsParentsFlush(t *testing.T) {
+	f := createFixture(t, 1)
+	f.apply(3)
+	parent := f.store
+	f.WaitForCallback(t, func(done func()) {
+		parent.PostIO(func() {
+			var err error
+			f.store, err = parent.CutByLink("/node/child", keys.Range{}.Spans())
+			require.NoError(t, err)
+			done()
+		})
+	})
+	// A smaller state than database.LargeStateBytes is written without a lock.
+	state := makeStatePart(1)[:64<<10]
+	listParts := func() [][]byte { return [][]byte{state} }
+	isParentSyncing := false
+	f.Disk.OnSync = func(filePath string) error {
+		if strings.HasPrefix(filePath, parent.Directory()+"/ingest-part-") {
+			isParentSyncing = true
+			f.Process.Sleep(10 * time.Second)
+		}
+		return nil
+	}
+	parent.SetSharedState(listParts)
+	parent.Seal(state)
+	f.WaitUntil(t, func() bool { return isParentSyncing })
+	parent.SetSharedState(listParts)
+	f.store.Inherit(parent.Freeze(1), keys.Range{}.Spans(), func() []byte { return state })
+	f.WaitForDurable(t, f.store, f.applied)
+
+	for seed := range uint64(4) {
+		restarted := storagetest.NewNode(seed, f.Disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(seed, 0))))
+		child, err := restarted.Engine.Open("/node/child")
+		require.NoError(t, err)
+		_, stored, err := child.DurableState()
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(state, stored))
+		child.CloseUnused()
+		restarted.Engine.Close()
+	}
+	f.WaitForCallback(t, parent.Close)
+	f.close()
+}
