@@ -176,7 +176,8 @@ func (d *DB) SampleRows(sampleCount int, visit func(key, value []byte, byteCount
 			strideStart += strideBytes
 			offset = strideStart + d.Runtime.Uint64()%strideBytes
 		}
-		if tableStart += table.Size; positions == nil {
+		// A table of the state has no row to visit, and each sample would read its whole block.
+		if tableStart += table.Size; positions == nil || tablefile.WholeStateSpan.Contains(table.Smallest.UserKey) {
 			continue
 		}
 		file, err := d.openTable(table)

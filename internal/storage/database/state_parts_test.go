@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/storage/health"
 )
 
@@ -42,4 +43,24 @@ func FuzzJoinStateParts(f *testing.F) {
 			require.True(t, health.IsCorruption(err))
 		}
 	})
+}
+
+func TestSampleRowsReadsNoStateTable(t *testing.T) {
+	disk := sim.NewDisk()
+	db, err := newShared(t, disk).Open("/parent", Mode{Create: true})
+	require.NoError(t, err)
+	defer db.CloseUnused()
+	row, parts := DivideState(testStatePart, [][]byte{testStatePart})
+	ingestRows(t, db, string(parts[0].Value), string(parts[0].Key))
+	ingestRows(t, db, string(row), string(keys.StateKey()))
+	db.UpdateStats()
+	readCount := 0
+	disk.OnAccess = func(operation, _ string) error {
+		if operation == "read" {
+			readCount++
+		}
+		return nil
+	}
+	require.NoError(t, db.SampleRows(64, func(key, _ []byte, _ int64) { t.Errorf("sampled key %q", key) }))
+	require.Zero(t, readCount)
 }
