@@ -98,3 +98,17 @@ A split now needs space for one copy, so a minority loses no more than at any fl
 **Cost.** A flush hashes the shared results instead of writing them. Each part takes one file, and one more MANIFEST sync when it goes. An election or a restart also makes generations shared, so that applies then too.
 
 **Limits.** Children that arrive by snapshot each get a copy, within the snapshot's own check of space. A parent writes its state whole while it splits, because its staging passes that table on alone. A crash between a flush and its excision keeps a part until the next flush. The links of a part have different names in siblings, so the estimate of the space that a store's deletion frees counts it.
+
+## Regressions of the shared results
+
+A model that reviewed the change found three, before any release. One is [LOSS-112](bug-loss-112-child-links-unsynced-state-part.md).
+
+**A copy cut passed the reserve.** It creates each child with the parent's whole state, but the check counted one copy. With 140,000 results, 64 children and 763 MiB free, three real nodes each wrote about 315 MiB, and rejected another shard's puts. The check again counts a copy for each child of a copy cut, so that split is refused, and no put fails. Linking one state table into all children would admit it, and remains untried. `TestLeaderRefusesCopyCutWhoseRetryResultsDoNotFit` and `TestSplitWithSharedRetryResultsAbortsIfTheyDoNotFitOnAMajority` fail without the fix.
+
+**The garbage sampler read the shared results.** Below 1 GiB free, each child checksummed that block once for each sample that fell into it, and discarded the row. `SampleRows` now skips the tables of the state, which `TestSampleRowsReadsNoStateTable` checks.
+
+The reservations of unflushed children, and automatic splits, now have tests at cluster version 4 too.
+
+## What remains
+
+Children that arrive by snapshot each store a copy: the reviewer measured 69 MiB against 4 MiB. `TestKnownBugChildrenFromSnapshotsEachStoreRetryResults` shows it. A copy cut writes a copy for each child too.

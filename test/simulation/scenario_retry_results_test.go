@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/statemachine"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // addRetryResults leaves the results of 1,000 clients in the parent.
@@ -198,7 +199,7 @@ func TestSplitLeavesTheReserveOfAMinority(t *testing.T) {
 func TestSplitNeedsSpaceForOneCopyOfItsRetryResults(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.addRetryResults()
-		defer s.leader.FillDisk(smallReserveBytes + 64<<10)()
+		defer s.leader.FillDisk(freeBytesBelowOneCopy)()
 		s.RunFor(500 * time.Millisecond)
 		_, err := s.ExecuteCommand(s.newPartsCommand(16, pb.Cut_CUT_LINK))
 		s.ErrorContains(err, "retry results")
@@ -219,4 +220,100 @@ func TestChildReplaysSharedRetryResultAfterPowerLoss(t *testing.T) {
 		s.startAll()
 		s.Equal(first.Version, s.retryInDoubt(write).Version)
 	})
+}
+
+// freeBytesBelowOneCopy does not cover the estimate for one copy of addRetryResults.
+const freeBytesBelowOneCopy = smallReserveBytes + 64<<10
+
+func TestLeaderRefusesCopyCutWhoseRetryResultsDoNotFit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addRetryResults()
+		defer s.leader.FillDisk(freeBytesBelowCopies)()
+		s.RunFor(500 * time.Millisecond)
+		_, err := s.ExecuteCommand(s.newPartsCommand(16, pb.Cut_CUT_COPY))
+		s.ErrorContains(err, "retry results")
+		s.waitForChildren(s.beginSplitInto(2, pb.Cut_CUT_COPY))
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestSplitWithSharedRetryResultsAbortsIfTheyDoNotFitOnAMajority(t *testing.T) {
+	freeBytes := map[pb.Cut]int64{pb.Cut_CUT_LINK: freeBytesBelowOneCopy, pb.Cut_CUT_COPY: freeBytesBelowCopies}
+	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
+		s.addRetryResults()
+		defer s.follower.FillDisk(freeBytes[cut])()
+		defer s.other.FillDisk(freeBytes[cut])()
+		s.RunFor(500 * time.Millisecond)
+		s.beginSplitInto(16, cut)
+		s.RunFor(2 * time.Second)
+		s.Zero(s.failpointCounts[s.leader]["cutover.record.before"])
+		s.Contains(s.getLeaderStatus(s.leader, s.parentID).Split.AbortReason, "retry results")
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestSplitCountsSharedRetryResultsOfUnflushedChildren(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const freeBytesForOneCopy = smallReserveBytes + 320<<10
+		s.addRetryResults()
+		resumeFlushes := s.leader.Stall("child.first-flush.before")
+		s.waitForChildren(s.beginSplitInto(16, pb.Cut_CUT_LINK))
+		command := s.NewSplitCommand("z", pb.Cut_CUT_LINK)
+		s.transferLeader(command.ShardId, s.leader)
+		defer s.leader.FillDisk(freeBytesForOneCopy)()
+		s.RunFor(500 * time.Millisecond)
+		_, err := s.ExecuteCommand(command)
+		s.ErrorContains(err, "other splits")
+
+		resumeFlushes()
+		s.waitForParentDeletion(s.leader)
+		s.leader.FillDisk(freeBytesForOneCopy)
+		s.RunFor(500 * time.Millisecond)
+		s.waitForChildren(s.Split("z", pb.Cut_CUT_LINK))
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestAutomaticSplitNeedsSpaceForOneCopyOfSharedRetryResults(t *testing.T) {
+	runScenarios(t, map[string]bool{"space for none": false, "space for two": true}, func(s *scenario, hasSpace bool) {
+		s.addRetryResults()
+		for range 1500 { // A hot partition gets a child of its own.
+			s.put(leftKey, "1")
+		}
+		freeBytes := int64(freeBytesBelowOneCopy)
+		if hasSpace {
+			freeBytes = smallReserveBytes + 1300<<10
+		}
+		defer s.leader.FillDisk(freeBytes)()
+		s.RunFor(300 * time.Millisecond)
+		_, err := s.ExecuteCommand(&peerpb.Command{
+			ShardId: s.parentID, Action: &peerpb.Command_AutomaticSplitPartCount{AutomaticSplitPartCount: 2},
+		})
+		s.RunFor(2 * time.Second)
+		if childCount := s.failpointCounts[s.other]["child.first-flush.after"]; hasSpace {
+			s.NoError(err)
+			s.Greater(childCount, 2)
+		} else {
+			s.ErrorContains(err, "retry results")
+			s.Zero(childCount)
+		}
+	}, withNodeOptions(withSmallReserve), func(o *Options) { o.Automation = true })
+}
+
+func TestKnownBugChildrenFromSnapshotsEachStoreRetryResults(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withShortRetireTimeout})
+	const childCount = 16
+	s.addRetryResults()
+	s.other.Kill()
+	measureWrittenBytes := func(m *Machine) uint64 { // A simulated deletion returns no space.
+		usage, err := m.Disk.GetDiskUsage("")
+		s.NoError(err)
+		return usage.UsedBytes
+	}
+	otherBytes, followerBytes := measureWrittenBytes(s.other), measureWrittenBytes(s.follower)
+	s.waitForChildren(s.beginSplitInto(childCount, pb.Cut_CUT_LINK), s.leader, s.follower)
+	s.waitForParentDeletion(s.leader, s.follower)
+	s.other.Start()
+	s.WaitUntil("the children are installed", func() bool { return s.failpointCounts[s.other]["snapshot.install.after"] >= childCount })
+	s.waitForParentDeletion(s.other)
+	installedBytes, linkedBytes := measureWrittenBytes(s.other)-otherBytes, measureWrittenBytes(s.follower)-followerBytes
+	knownbugs.ExpectFailure(t, "CRASH-2", installedBytes > 2*linkedBytes,
+		fmt.Sprintf("%d children wrote %d bytes on a node that took snapshots, and %d on one that cut over", childCount, installedBytes, linkedBytes))
 }

@@ -136,7 +136,7 @@ func (c *splitCoordinator) checkResources(cut pb.Cut, childCount int) error {
 	if cut == pb.Cut_CUT_COPY {
 		copyBytes = r.applied.store.DiskBytes()
 	}
-	if err := cmp.Or(r.shared.Host.CheckOpenFileLimit(childCount), r.checkSplitSpace(childCount, copyBytes)); err != nil {
+	if err := cmp.Or(r.shared.Host.CheckOpenFileLimit(childCount), r.checkSplitSpace(cut, childCount, copyBytes)); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil

@@ -121,15 +121,15 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 // splits that fit only alone, exactly one therefore continues on this node.
 func (s *splitReporter) reserveSpace(progress split.Progress) error {
 	r := s.replica
-	childCount := len(r.applied.Split.ListChildIDs())
+	cut, childCount := r.applied.Split.Cut, len(r.applied.Split.ListChildIDs())
 	copyBytes := max(min(progress.CutTotalBytes, r.applied.store.EstimateLiveBytes())-progress.CutBytes, 0)
 	r.shared.splitSpaceMutex.Lock()
 	defer r.shared.splitSpaceMutex.Unlock()
-	if err := r.checkSplitSpace(childCount, copyBytes); err != nil {
+	if err := r.checkSplitSpace(cut, childCount, copyBytes); err != nil {
 		s.setReservedBytes(0)
 		return err
 	}
-	s.setReservedBytes(copyBytes + r.estimateRetryCopyBytes(childCount))
+	s.setReservedBytes(copyBytes + r.estimateRetryCopyBytes(cut, childCount))
 	return nil
 }
 
@@ -148,8 +148,9 @@ func (r *Replica) GetReservedDiskBytes() int64 {
 }
 
 // estimateRetryCopyBytes takes the retry table's size in memory for each copy, which is usually half as large or less.
-func (r *Replica) estimateRetryCopyBytes(childCount int) int64 {
-	if r.shared.Host.GetClusterVersion().Allows(ids.FeatureStateParts) {
+// A copy cut writes the parent's state into each child, at any cluster version.
+func (r *Replica) estimateRetryCopyBytes(cut pb.Cut, childCount int) int64 {
+	if cut != pb.Cut_CUT_COPY && r.shared.Host.GetClusterVersion().Allows(ids.FeatureStateParts) {
 		childCount = min(childCount, 1)
 	}
 	return int64(childCount) * int64(r.applied.retryBytes)
@@ -157,8 +158,8 @@ func (r *Replica) estimateRetryCopyBytes(childCount int) int64 {
 
 // checkSplitSpace returns an error unless the disk keeps its reserve beside copyBytes,
 // the retry results of childCount children, and what the node's other splits have reserved.
-func (r *Replica) checkSplitSpace(childCount int, copyBytes int64) error {
-	retryBytes, otherBytes := r.estimateRetryCopyBytes(childCount), r.shared.Host.SumReservedDiskBytes(r.shardID)
+func (r *Replica) checkSplitSpace(cut pb.Cut, childCount int, copyBytes int64) error {
+	retryBytes, otherBytes := r.estimateRetryCopyBytes(cut, childCount), r.shared.Host.SumReservedDiskBytes(r.shardID)
 	neededBytes := r.shared.Config.DiskReserveBytes + copyBytes + retryBytes + otherBytes
 	if freeBytes := r.shared.Host.GetResourceSignals().DiskFreeBytes; freeBytes < neededBytes {
 		return fmt.Errorf("the split needs %d bytes of disk, and node %d has %d; "+
@@ -176,7 +177,8 @@ func (s *splitReporter) tickFrozen() {
 	unflushed := slices.DeleteFunc(r.applied.Split.ListChildIDs(), func(child ids.ShardID) bool {
 		return r.shared.Catalog.Get(child).GetState() != statepb.Catalog_STATE_PENDING
 	})
-	s.setReservedBytes(r.estimateRetryCopyBytes(len(unflushed)))
+	// The first flushes write the same after either cut.
+	s.setReservedBytes(r.estimateRetryCopyBytes(pb.Cut_CUT_LINK, len(unflushed)))
 	members := r.applied.Shard.Replicas
 	for _, member := range members {
 		if member.ReplicaID() != r.id && s.frozenTicks%heartbeatTicks == 0 {
