@@ -105,7 +105,7 @@ A model that reviewed the change found three, before any release. One is [LOSS-1
 
 **A copy cut passed the reserve.** It creates each child with the parent's whole state, but the check counted one copy. With 140,000 results, 64 children and 763 MiB free, three real nodes each wrote about 315 MiB, and rejected another shard's puts. The check again counts a copy for each child of a copy cut, so that split is refused, and no put fails. Linking one state table into all children would admit it, and remains untried. `TestLeaderRefusesCopyCutWhoseRetryResultsDoNotFit` and `TestSplitWithSharedRetryResultsAbortsIfTheyDoNotFitOnAMajority` fail without the fix.
 
-**The garbage sampler read the shared results.** Below 1 GiB free, each child checksummed that block once for each sample that fell into it, and discarded the row. `SampleRows` now skips the tables of the state, which `TestSampleRowsReadsNoStateTable` checks.
+**The garbage sampler read the shared results.** Below 1 GiB free, each child checksummed that block once for each sample that fell into it, and discarded the row. `SampleRows` now skips the tables of the state, which `TestSampleRowsReadsNoStateTable` checks. In one run each, with 3,000 puts/s after a split into 64, the worst 2 s had 69% of that goodput before, and 94% after.
 
 The reservations of unflushed children, and automatic splits, now have tests at cluster version 4 too.
 
