@@ -20,7 +20,7 @@ Every rule of admission has that last fault: a client that falls idle acknowledg
 
 **Fix.** Nothing is refused. If a result's records would take the table past its half, the same log entry puts them in an idempotency row of the transaction's first partition, named after the write ID. The table keeps the rest. Splits, merges and snapshots already carry such rows, and the sweeper removes them a second after the write's deadline. That needs cluster version 4. Below it, the refusal stays, but spares a client that has results from its watermark on, so such a burst is served as by v0.5.0.
 
-**Several shards.** Another model tester sent such bursts to eight shards in turn. A table's limit is a share of what the others leave, so the later bursts pushed the first tables past theirs, and plain puts were rejected for 14 s. Records now also go to rows once a quarter of the node's pool is in use (`TestGetsLeaveRoomInPoolOfOtherShards`).
+**Several shards.** Another model tester sent such bursts to eight shards in turn. A table's limit is a share of what the others leave, so the later bursts pushed the first tables past theirs, and plain puts were rejected for 14 s. Records now also go to rows once a quarter of the node's pool is in use (`TestGetsLeaveRoomInPoolOfOtherShards`). Two forms remained: records that were read twice became shared values, which no watermark frees, and 16 leaders filled their halves at once, before any entry was charged to the pool. So the half became 1/32, as does the quarter for shared values once the pool is that full. In one run of each of the three forms, no put or transaction failed. The time of the burst was not measured again.
 
 **Tests.** `TestBurstOfGetsIsNeverRefused`, `TestReplayedGetsLeaveRoomForOtherWrites`, `TestRefusalOfGetsHoldsNoWatermarkBelowResults`. On processes, the burst takes 0.25 s, 5,000 of 16 KiB take 0.44 s, 100 of 1 MB take 0.3 to 0.6 s, and no bystander fails. Beside the replays, 40 of 40 puts apply. With four kills of nodes, 600 callers each read and replaced a record of 32 KiB, and all 22,299 transactions returned the right value and counter.
 

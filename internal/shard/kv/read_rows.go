@@ -10,7 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// The records of gets may fill half of the retry table, so that they alone cause the refusal of no write. Beyond that, a result
+// The records of gets may fill a part of the retry table, so that they alone cause the refusal of no write. Beyond that, a result
 // keeps them in a read row: an idempotency row of the transaction's first partition, where every retry goes. A refusal instead
 // can deadlock, because the refused write holds its client's watermark below the results that fill the table.
 
@@ -20,6 +20,8 @@ const (
 	readRowGraceDuration = time.Second
 	// A table's limit falls as other tables grow, so the records of gets also stop at maxReadPoolShare of the node's pool.
 	maxReadPoolShare = 0.25
+	// The pool is charged only when an entry applies, so many leaders can fill their tables at once. Each takes a small share.
+	readShareDivisor = 32
 )
 
 var noRoomForReads = &pb.Failure{
@@ -58,7 +60,7 @@ func countReadBytes(reads []*pb.Record) (byteCount int) {
 func (e *Evaluator) needsReadRow(write *Write, reads []*pb.Record) bool {
 	byteCount := countReadBytes(reads)
 	return e.maxRetryBytes > 0 && byteCount > maxInlineReadBytes && write.readRow != nil && e.clusterVersion.Allows(ids.FeatureSharedReadValues) &&
-		(e.retries.ownBytes+byteCount > e.maxRetryBytes/2 || e.getRetryPoolShare() > maxReadPoolShare)
+		(e.retries.ownBytes+byteCount > e.maxRetryBytes/readShareDivisor || e.getRetryPoolShare() > maxReadPoolShare)
 }
 
 func (e *Evaluator) putReadRow(write *Write, reads []*pb.Record) {

@@ -67,7 +67,7 @@ func (e *Evaluator) newReadResult(write *Write, response *pb.Response) result {
 }
 
 // shareValue returns the sequence that holds the value of read through deadline, or zero if the result must keep it.
-// A watermark frees no shared value. So only one that was read before is shared, within a quarter of the table.
+// A watermark frees no shared value. So only one that was read before is shared, within a share of the table.
 func (e *Evaluator) shareValue(read *pb.Record, deadline ids.Timestamp) uint64 {
 	if len(read.Value) <= maxInlineReadBytes || !e.clusterVersion.Allows(ids.FeatureSharedReadValues) {
 		return 0
@@ -83,10 +83,14 @@ func (e *Evaluator) shareValue(read *pb.Record, deadline ids.Timestamp) uint64 {
 		e.readValues[key] = sharedValue{}
 		return 0
 	}
+	maxSharedBytes := e.maxRetryBytes / 4
+	if e.getRetryPoolShare() > maxReadPoolShare {
+		maxSharedBytes = e.maxRetryBytes / readShareDivisor
+	}
 	s, holder := e.retries.findSession(readValuesClient)
 	if s == nil {
 		s = &session{}
-	} else if e.maxRetryBytes > 0 && !holder.isShared() && s.byteCount > e.maxRetryBytes/4 && holder.endTime > e.entry.LogTime {
+	} else if e.maxRetryBytes > 0 && !holder.isShared() && s.byteCount > maxSharedBytes && holder.endTime > e.entry.LogTime {
 		return 0 // The session drops its expired values when it next changes generations.
 	}
 	stored := storedResult{s.getNextSequence(e.entry.LogTime), deadline.Add(readValueReuseDuration), e.detail.newConflictResult(read)}

@@ -155,6 +155,12 @@ func TestGetsLeaveRoomInPoolOfOtherShards(t *testing.T) {
 		require.Len(t, s.execute(checkout).Records[0].Value, 64<<10)
 	}
 	require.Less(t, s.evaluator.retries.GetSize(), len(burst)*maxInlineReadBytes)
+
+	// A value that is read again may be shared, and no watermark frees that.
+	for index, checkout := range burst {
+		require.Len(t, s.execute(s.newCheckoutWithGet(uint64(1000+index), string(checkout.Mutations[1].Key))).Records[0].Value, 64<<10)
+	}
+	require.Less(t, s.evaluator.retries.GetSize(), testRetryLimit/8)
 }
 
 func TestRefusalOfGetsHoldsNoWatermarkBelowResults(t *testing.T) {
