@@ -19,6 +19,8 @@ const (
 	streamBatchCount    = 64
 	minStreamBatchBytes = 4 << 20
 	maxStreamBatchBytes = 32 << 20
+	// A memory limit divides a store into at most maxLimitedTableCount tables, because the receiver's flushes split at their bounds.
+	maxLimitedTableCount = 256
 
 	// Rewriting rows takes several times the CPU of copying tables. It still ends sooner if more than
 	// maxCopiedGarbageShare of the tables is garbage, or if they are smaller on average
@@ -120,10 +122,12 @@ func (f *FileStream) releaseTables() {
 func (f *FileStream) GetIndex() ids.Index { return f.record.mark.Index }
 
 // PrepareFiles does a short part of the work, and returns the files that are ready for
-// ReadContent. A table of rewritten rows stays in memory until it is read, and ends at about maxTableBytes.
+// ReadContent. A table of rewritten rows stays in memory until it is read, and ends at about maxTableBytes,
+// or at the store's size divided by maxLimitedTableCount if that is more.
 // PrepareFiles blocks on I/O, and must not be called after isLast or an error.
 func (f *FileStream) PrepareFiles(maxTableBytes int) (files []StreamedFile, isLast bool, err error) {
-	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes, int64(maxTableBytes)))
+	limitBytes := max(int64(maxTableBytes), f.estimatedBytes/maxLimitedTableCount)
+	targetBytes := int(min(max(f.estimatedBytes/streamBatchCount, minStreamBatchBytes), maxStreamBatchBytes, limitBytes))
 	if f.rows == nil {
 		if f.tables != nil && !f.isCopyFaster() {
 			f.releaseTables()

@@ -144,7 +144,8 @@ func TestFileStreamMatchesItsEstimateAfterContentionEnds(t *testing.T) {
 	}
 }
 
-func TestRewrittenTablesFollowTheirLimit(t *testing.T) {
+// listRewrittenFiles streams a store of 8 MiB. maxTableBytes is firstLimitBytes for the first file, and then laterLimitBytes.
+func listRewrittenFiles(t *testing.T, firstLimitBytes, laterLimitBytes int) (allFiles []storage.StreamedFile) {
 	runtime := env.NewSystem()
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
@@ -163,14 +164,26 @@ func TestRewrittenTablesFollowTheirLimit(t *testing.T) {
 	require.NoError(t, err)
 	defer stream.Close()
 	streamedBytes := 0
-	for isLast, maxTableBytes := false, 2<<20; !isLast; {
+	for isLast, maxTableBytes := false, firstLimitBytes; !isLast; {
 		var files []storage.StreamedFile
 		files, isLast, err = stream.PrepareFiles(maxTableBytes)
 		require.NoError(t, err)
 		for _, file := range files {
-			require.Less(t, file.ByteCount, maxTableBytes*4/3)
-			streamedBytes, maxTableBytes = streamedBytes+file.ByteCount, 512<<10
+			allFiles, streamedBytes, maxTableBytes = append(allFiles, file), streamedBytes+file.ByteCount, laterLimitBytes
 		}
 	}
 	require.Greater(t, streamedBytes, rowCount*valueBytes)
+	return allFiles
+}
+
+func TestRewrittenTablesFollowTheirLimit(t *testing.T) {
+	files := listRewrittenFiles(t, 2<<20, 512<<10)
+	require.Less(t, files[0].ByteCount, 2<<20*4/3)
+	for _, file := range files[1:] {
+		require.Less(t, file.ByteCount, 512<<10*4/3)
+	}
+}
+
+func TestSmallLimitDoesNotFragmentLargeStore(t *testing.T) {
+	require.Less(t, len(listRewrittenFiles(t, 4<<10, 4<<10)), 300)
 }

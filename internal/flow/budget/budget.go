@@ -6,7 +6,8 @@
 // has an Account in a Pool, which keeps part of the share free for the others.
 //
 // No share covers about 0.25 MiB for each replica, 0.5 MiB more for each busy leader,
-// or up to 11% for reads of large partitions.
+// or up to 11% for reads of large partitions. An outgoing snapshot gets 4 MiB, and three tables
+// of up to 1/256 of its shard, even if SnapshotBytes is exhausted.
 package budget
 
 import (

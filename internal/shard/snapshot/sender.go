@@ -41,9 +41,7 @@ func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	s.senderWait.Store(max(s.senderWait.Load(), message.SenderWaitMicros*int64(time.Microsecond)))
 	switch pull := message.Pull; {
 	case message.Accept && s.share == nil:
-		if s.share = s.manager.memory.openShare(max(s.offer.EstimatedBytes, s.offer.TableBytes)); s.share == nil {
-			return errSenderBusy
-		}
+		s.share = s.manager.memory.openShare()
 		s.startStream(message.AcceptsTables)
 	case pull != nil && pull.Index < s.getChunkCount():
 		end, writtenCount := pull.Index+min(message.PullCount, s.getChunkCount()-pull.Index), message.WrittenCount

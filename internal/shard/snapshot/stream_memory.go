@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"errors"
 	"math"
 	"math/bits"
 	"sync"
@@ -9,8 +8,6 @@ import (
 
 // minShareBytes holds a window of three chunks, and tables of over half a MiB.
 const minShareBytes = 4 << 20
-
-var errSenderBusy = errors.New("too many outgoing snapshots for the sender's memory")
 
 // streamLimits keeps one stream within its share of the memory. A stream holds up to a window and two batches
 // of chunks, and rewritten tables of a window, a batch and about three times tableBytes.
@@ -28,35 +25,28 @@ func newStreamLimits(shareBytes int64) *streamLimits {
 	}
 }
 
-// streamMemory divides Options.MemoryBytes evenly among a node's outgoing streams. No stream waits for
-// memory, because a slow receiver would then hold up the others. It is safe for concurrent use.
+// streamMemory divides Options.MemoryBytes evenly among a node's outgoing streams. Each gets at least minShareBytes,
+// even beyond that limit: if a stream waited or was refused, slow receivers would hold up the others. It is safe for concurrent use.
 type streamMemory struct {
 	limitBytes int64
 
-	mu                                       sync.Mutex
-	streamCount, reservedBytes, chargedBytes int64
+	mu                        sync.Mutex
+	streamCount, chargedBytes int64
 }
 
 // memoryShare belongs to one sender's queue.
 type memoryShare struct {
 	memory *streamMemory
-	// reservedBytes is what the stream needs however many others there are.
-	reservedBytes int64
 	// A share that has shrunk stays charged until the chunks below releaseIndex are written.
 	shareBytes, chargedBytes int64
 	releaseIndex             uint64
 }
 
-// openShare returns nil if the least shares of the other streams leave no room for one of about storeBytes.
-func (m *streamMemory) openShare(storeBytes uint64) *memoryShare {
-	reservedBytes := int64(min(2*storeBytes, minShareBytes))
+func (m *streamMemory) openShare() *memoryShare {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.streamCount > 0 && m.reservedBytes+reservedBytes > m.limitBytes {
-		return nil
-	}
-	m.streamCount, m.reservedBytes = m.streamCount+1, m.reservedBytes+reservedBytes
-	return &memoryShare{memory: m, reservedBytes: reservedBytes}
+	m.streamCount++
+	return &memoryShare{memory: m}
 }
 
 // updateLimits returns nil unless the share has changed. It grows only into memory that the other streams have released.
@@ -83,5 +73,5 @@ func (s *memoryShare) close() {
 	m := s.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.streamCount, m.reservedBytes, m.chargedBytes = m.streamCount-1, m.reservedBytes-s.reservedBytes, m.chargedBytes-s.chargedBytes
+	m.streamCount, m.chargedBytes = m.streamCount-1, m.chargedBytes-s.chargedBytes
 }

@@ -57,17 +57,17 @@ func TestStreamsShareTheSendersMemory(t *testing.T) {
 		return len(f.results) == maxIncoming
 	}, time.Minute))
 	require.Equal(t, make([]error, maxIncoming), f.results)
-	require.Zero(t, f.sender.memory.streamCount+f.sender.memory.reservedBytes+f.sender.memory.chargedBytes)
+	require.Zero(t, f.sender.memory.streamCount+f.sender.memory.chargedBytes)
 }
 
-func TestSenderRefusesStreamsBeyondItsMemory(t *testing.T) {
+func TestSenderWithoutFreeMemoryServesFurtherStreams(t *testing.T) {
 	f := newFixture(t, 1)
 	f.sender.memory.limitBytes = 2 * minShareBytes
 	for range 3 {
 		f.sendRewritingStream(minShareBytes)
 	}
 	require.True(t, f.RunUntil(func() bool { return len(f.results) == 3 }, time.Minute))
-	require.Equal(t, []error{errSenderBusy, nil, nil}, f.results)
+	require.Equal(t, []error{nil, nil, nil}, f.results)
 }
 
 func TestLeastShareServesReceiverThatIgnoresTheWindowLimit(t *testing.T) {
@@ -85,9 +85,9 @@ func TestLeastShareServesReceiverThatIgnoresTheWindowLimit(t *testing.T) {
 func TestShareGrowsOnlyIntoReleasedMemory(t *testing.T) {
 	const limitBytes, preparedCount = 64 << 20, 100
 	memory := &streamMemory{limitBytes: limitBytes}
-	first := memory.openShare(1 << 30)
+	first := memory.openShare()
 	first.updateLimits(0, 0)
-	second := memory.openShare(1 << 30)
+	second := memory.openShare()
 	require.Equal(t, newStreamLimits(limitBytes/2), first.updateLimits(preparedCount, 0))
 	require.Equal(t, newStreamLimits(minShareBytes), second.updateLimits(0, 0))
 	first.updateLimits(2*preparedCount, preparedCount+1)
