@@ -35,4 +35,6 @@ The first load then ended 1,777 and 3,420 as *unknown*.
 
 **Cost.** A saturated node that is paused, or dies behind a TCP proxy, holds its requests for up to 8 s, not 4 s, if every other node is starved too. The TypeScript client and released clients gain nothing.
 
+**A regression of that fix.** A model tester paused a saturated gateway 5 s into a surge of 6 s. The client had judged the other nodes by one slow ping, so it kept its writes on the paused one after they had recovered: 2,784 and 19,569 ended as *unknown*. A model fixed it. Once the node has been silent for a second, the client pings each other one twice a second, and repeats after an answer within 125 ms. None then ended as *unknown* (2 runs). In a lasting overload of 80,000/s on a crowded machine, 20, 77 and 10,237 did, the last at half the usual goodput, against 0 to 1,149 in five runs before. A first attempt, which began after 250 ms of silence and accepted answers within 250 ms, had 11, 754 and 1,506 beside 0, 5 and 111. The test is `TestSilentStarvedNodeLosesItsRequestsOnceAnotherRecovers`.
+
 **A lead that was not the cause.** A gateway did not count the writes that it sheds undecoded in the memory that waiting calls retain. It now does (`TestOnlyOverloadedFlowShedsUndecodedWrites`), and the table's first row already has that.

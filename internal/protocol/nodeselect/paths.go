@@ -233,6 +233,8 @@ func (s *Selector) CheckPath(node *Node, sample PathSample, now time.Duration) (
 			action.PingTarget = s.leaveImpairedPath(node, now)
 		}
 		action.IsLeft = path.isOvertaken
+	} else if path.isOvertaken && now-path.silenceStart >= s.options.AttemptTimeout && s.isStarvedWithoutAlternative(path, sample) {
+		action.PingTarget = s.remeasureAlternatives(node, now)
 	}
 	// A slow or lossy link is never silent for long, and its pings get through in the end.
 	isCheap := (node.isImpaired(now) || s.isBusy()) && path.hasPromptAlternative && unansweredCount <= maxCheapRepeatCount
@@ -296,6 +298,27 @@ func (s *Selector) comparePaths(suspect *Node, now time.Duration) *Node {
 		s.awaitGatewayDial(now)
 	}
 	return nil
+}
+
+// remeasureAlternatives sets hasPromptAlternative of suspect, which is overtaken, once another node has answered a later ping promptly.
+// It returns the next node to ping, or nil.
+func (s *Selector) remeasureAlternatives(suspect *Node, now time.Duration) *Node {
+	path := &suspect.path
+	var target *Node
+	for _, node := range s.appendGateways(nil) {
+		switch other := &node.path; {
+		case node == suspect.getPrimary():
+		case other.pongTime-other.roundTrip >= path.pingTime && other.roundTrip < s.GetPingDelay():
+			path.hasPromptAlternative, path.alternativeRoundTrip = true, other.roundTrip
+			return nil
+		case !node.IsAwaitingPong() && now >= other.nextPingTime:
+			target = cmp.Or(target, node)
+		}
+	}
+	if target == nil {
+		return nil
+	}
+	return s.beginPing(target, now)
 }
 
 func (s *Selector) leavePath(node *Node, now time.Duration) {

@@ -19,6 +19,8 @@ type pathRun struct {
 type pathCase struct {
 	// The round trips of pings to the first home, and to every other node.
 	firstRoundTrip, otherRoundTrip time.Duration
+	// recoveryTime, if set, is when otherRoundTrip falls to a millisecond.
+	recoveryTime time.Duration
 	// isAnswering makes the first home deliver a response every 100 ms.
 	isAnswering bool
 	sample      PathSample
@@ -45,6 +47,9 @@ func (c pathCase) run(t *testing.T, duration time.Duration) (run pathRun) {
 		run.dialCount += f.completeDials(time.Millisecond)
 		if c.isAnswering && (f.now-start)%(100*time.Millisecond) == 0 {
 			f.serve(first)
+		}
+		if f.now-start == c.recoveryTime {
+			c.otherRoundTrip = time.Millisecond
 		}
 		for node, pongTime := range pongTimes {
 			if pongTime == f.now {
@@ -187,4 +192,13 @@ func TestStarvedNodeKeepsItsRequestsUnlessItIsDeadOrAnotherIsPrompt(t *testing.T
 		require.Positive(t, run.repeatCount)
 		require.InDelta(t, closeTimeoutFactor*time.Second, run.closeTime, float64(300*time.Millisecond))
 	}
+}
+
+func TestSilentStarvedNodeLosesItsRequestsOnceAnotherRecovers(t *testing.T) {
+	const recoveryTime = 2500 * time.Millisecond
+	hung := pathCase{firstRoundTrip: time.Hour, otherRoundTrip: 600 * time.Millisecond, recoveryTime: recoveryTime, sample: PathSample{IsNodeSaturated: true}}
+	run := hung.run(t, recoveryTime+time.Second)
+	require.Equal(t, stalledCallCount, run.repeatCount)
+	require.Greater(t, run.firstRepeatTime, recoveryTime)
+	require.LessOrEqual(t, run.pingCount, 14, "two pings a second for each other node")
 }
