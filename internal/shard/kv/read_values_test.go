@@ -144,6 +144,24 @@ func TestBurstOfGetsIsNeverRefused(t *testing.T) {
 	require.Equal(t, "60", string(s.get("e#sold").Value))
 }
 
+func TestRetryWithoutCounterReturnsRecordsOfReadRow(t *testing.T) {
+	s := newTestShard(t)
+	s.evaluator.SetRetryLimit(testRetryLimit)
+	burst := s.newBurstOfGets(20)
+	var responses []*pb.Response
+	for _, txn := range burst {
+		txn.Mutations[0] = &pb.Mutation{Kind: pb.Mutation_KIND_PUT, Key: []byte("e#order"), Value: []byte("paid")}
+		responses = append(responses, s.execute(txn))
+	}
+	require.Less(t, s.evaluator.retries.GetSize(), testRetryLimit/2, "no records are in read rows")
+	s.changeLeader()
+	for index, txn := range burst {
+		replay := s.execute(txn)
+		require.Len(t, replay.Records, 1)
+		require.True(t, responses[index].EqualVT(replay))
+	}
+}
+
 // The table's limit falls as other shards take the pool.
 func TestGetsLeaveRoomInPoolOfOtherShards(t *testing.T) {
 	s, pool := newTestShard(t), budget.NewPool(4*testRetryLimit)

@@ -24,7 +24,7 @@ type result struct {
 // IsOnlyVersion reports whether an evaluated write applied, and its response holds nothing but the version.
 func IsOnlyVersion(response *pb.Response) bool {
 	return response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 &&
-		!response.Replayed && response.Session == nil && response.Mark == nil &&
+		!response.Replayed && response.Session == nil && response.Mark == nil && len(response.ValueSequences) == 0 &&
 		len(response.Records) == 0 && response.TxnState == 0 && response.Participant == nil && response.Remainder == nil && response.RestoreStatus == nil
 }
 
