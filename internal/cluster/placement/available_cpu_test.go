@@ -246,6 +246,13 @@ func TestLargeHotShardSplitsBeforeItLeavesStarvedFollowers(t *testing.T) {
 	require.Less(t, m.getPeakDemand(), 0.9)
 }
 
+func TestChildCountBySizeRoundsUp(t *testing.T) {
+	const voterCount, spareCount = 3, 6
+	for byteCount, expected := range map[uint64]int{3 * childBytes: 3, 3*childBytes + 1: 6, 4*childBytes - 1: 6, 6 * childBytes: 6, 6*childBytes + 1: 9} {
+		require.Equal(t, expected, choosePartCount(childUtilization, byteCount, voterCount, spareCount), "byteCount %d", byteCount)
+	}
+}
+
 func TestStarvedNodeIsRelievedInSaturatedCluster(t *testing.T) {
 	m := newModel(8)
 	m.cpuShares, m.servesAll = map[ids.NodeID]float64{2: 0.5}, true
