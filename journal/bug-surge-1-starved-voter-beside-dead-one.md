@@ -24,7 +24,7 @@ On one machine, six nodes of one core took a sale of 512 MiB and 30,000 writes/s
 | Nine such grandchildren counted as quiet, and stayed for the rest of the run | A quiet shard that needs the node waits 10 s, not 60, and no time if it has a backlog. Its silent voter is replaced first | `TestQuietShardsThatNeedStarvedVotersLeaveOnceTheirBacklogGrows` |
 | Moves off a node that led nothing were never urgent. 180 MB took 25 s | The shards that wait for a starved follower count as its backlog | `TestMovesOffStarvedFollowerAreUrgentWhileItsShardsHaveBacklog` |
 | The fleet: children had their parent's readings, without a backlog. Their moves ran at 130 MB/s, against 275 when urgent, beside one for balance | New children that need a starved follower move urgently, and balance waits | `TestAllChildrenThatNeedStarvedFollowerMoveAtOnceAndBalanceWaits` |
-| The fleet: just under 2 GiB split into three, not six | The count of children by size rounds up | none |
+| The fleet: just under 2 GiB split into three, not six | The count of children by size rounds up | `TestChildCountBySizeRoundsUp` |
 
 **One change did harm at first.** On the fleet, three quiet shards replaced their dead voter beside the sale's children, from the same source, and went first because they were smaller. They now wait for the hot ones (`TestQuietShardsLeaveStarvedVotersAfterHotOnes`).
 

@@ -6,8 +6,8 @@
 // that is clearly the worst declares itself slow, hands over its shards, and gets
 // none back until it has been healthy for a while. Only differences count: nodes
 // that are all slow, or all far apart, keep their roles. A node that is starved of CPU
-// is also slow if a majority needs it. Only heavy packet loss and congestion are
-// judged by the node's peers.
+// is also slow if a majority needs it and its shards have stronger voters. Only heavy
+// packet loss and congestion are judged by the node's peers.
 //
 // Transfer and StallDetector hold one leader's state. Nothing here affects safety.
 package leadership

@@ -37,13 +37,17 @@ func (d *starvationDetector) update(view *healthView, readings Readings, elapsed
 	}
 	d.isStarved = ownCount <= maxShare*readings.CoreCount && signals.IsStarved(ownCount, healthyCount, d.isStarved)
 	isRequired := slices.ContainsFunc(readings.VoterSets, func(voters []ids.NodeID) bool { return !view.hasMajorityWithoutSelf(voters, now) })
+	// If all of a shard's voters were slow, each would keep leading, and none would have the CPU to send snapshots.
+	mustYield := isRequired && !slices.ContainsFunc(readings.VoterSets, func(voters []ids.NodeID) bool {
+		return view.hasOnlyStarvedSuccessors(voters, d.verdict.isSlow, now)
+	})
 	if d.verdict.isSlow { // Its waits may have ended with its leaderships.
-		d.verdict.update(d.isStarved && isRequired, isRequired, elapsed, now)
+		d.verdict.update(d.isStarved && mustYield, mustYield, elapsed, now)
 		return
 	}
 	isWaiting := max(readings.RunQueueDelay, view.nodes[view.self].schedulingDelay) >= signals.MaxWait
 	lacksCPU := ownCount <= maxSlowCPURatio*healthyCount && view.usedCoreCount >= minBusyShare*ownCount
-	d.verdict.update(d.isStarved && isWaiting && lacksCPU, isRequired, elapsed, now)
+	d.verdict.update(d.isStarved && isWaiting && lacksCPU, mustYield, elapsed, now)
 }
 
 // findHealthyCoreCount covers all live peers, because one competing load may starve all voters of a shard.
@@ -61,9 +65,26 @@ func (v *healthView) findHealthyCoreCount() float64 {
 func (v *healthView) hasMajorityWithoutSelf(voters []ids.NodeID, now time.Duration) bool {
 	count := 0
 	for _, voter := range voters {
-		if link, isKnown := v.nodes[v.self].links[voter]; isKnown && now-link.replyTime <= maxVoterSilence && !v.nodes[voter].isSlow {
+		if v.isAnswering(voter, now) && !v.nodes[voter].isSlow {
 			count++
 		}
 	}
 	return 2*count > len(voters)
+}
+
+// hasOnlyStarvedSuccessors reports whether other voters answer, but none of them has clearly more CPU than this node.
+func (v *healthView) hasOnlyStarvedSuccessors(voters []ids.NodeID, wasSlow bool, now time.Duration) bool {
+	var maxCoreCount float64
+	for _, voter := range voters {
+		if v.isAnswering(voter, now) {
+			maxCoreCount = max(maxCoreCount, v.nodes[voter].availableCoreCount)
+		}
+	}
+	return maxCoreCount > 0 && !signals.IsStarved(v.nodes[v.self].availableCoreCount, maxCoreCount, wasSlow)
+}
+
+// isAnswering is false for this node.
+func (v *healthView) isAnswering(peer ids.NodeID, now time.Duration) bool {
+	link, isKnown := v.nodes[v.self].links[peer]
+	return isKnown && now-link.replyTime <= maxVoterSilence
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // newStarvedModel gives the nodes the available numbers of their 8 cores. Node 0 leads, and waits too briefly for a verdict by latency.
@@ -37,6 +39,23 @@ func TestStarvedNodeIsSlowOnlyWhileMajorityNeedsIt(t *testing.T) {
 	m.impairments[2].isDown = false
 	m.runFor(minRecoveryPeriod + 2*time.Second)
 	require.False(t, m.monitors[1].IsSlow(0))
+}
+
+// Voter 3 is down. Node 2 is healthy, and is a voter of another shard.
+func TestStarvedNodeIsNotSlowWhileOneShardHasOnlyStarvedVoters(t *testing.T) {
+	m := newStarvedModel([3]float64{2, 2, 8})
+	m.impairments[1] = m.impairments[0]
+	m.readings[0].VoterSets = [][]ids.NodeID{{0, 1, 3}, {0, 2, 3}}
+	m.readings[1].VoterSets = [][]ids.NodeID{{0, 1, 3}}
+	m.runFor(10 * time.Second)
+	for _, monitor := range m.monitors[:2] {
+		require.True(t, monitor.IsStarved())
+		require.Empty(t, monitor.GetSlowReason())
+	}
+
+	m.impairments[1], m.readings[1].AvailableCoreCount = impairment{}, 8
+	m.runFor(3 * time.Second)
+	require.Contains(t, m.monitors[0].GetSlowReason(), "2.0 of its 8 cores")
 }
 
 func TestRequiredNodeKeepsItsLeaderships(t *testing.T) {
