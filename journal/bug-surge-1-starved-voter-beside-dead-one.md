@@ -35,11 +35,32 @@ On one machine, six nodes of one core took a sale of 512 MiB and 30,000 writes/s
 | Before | 302,868; 332,973; 245,203 |
 | After | 501,677; 108,486; 497,666 |
 
-**So that case is no better, and was worse in two runs of three.** In the first of those, the driver stalled for 3.6 s. In the other, three copies took 17 to 25 s, although one or more were urgent. Two causes are suspected, and neither was tested. Both nodes now count as slow and so both keep leading, where one used to hand everything over and then had its CPU for copies. And each [challenged](source-races.md) the other's copies, so six ran for three moves. The system shard's leader was one of them and handed over, so its successor did not know the children as new.
+**So that case is no better, and was worse in two runs of three.** In the first of those, the driver stalled for 3.6 s. In the other, three copies took 17 to 25 s, although one or more were urgent. Two causes were suspected, and [tested later](#both-survivors-kept-leading). Both nodes now count as slow and so both keep leading, where one used to hand everything over and then had its CPU for copies. And each [challenged](source-races.md) the other's copies, so six ran for three moves. The system shard's leader was one of them and handed over, so its successor did not know the children as new.
 
 With one starved voter, the script of [LOAD-39](bug-load-39-starved-voter-leads.md) still passes.
 
 On the fleet, the final build failed none, 951,227 and 169,989 of the sale's requests, against 2,024,777 and 355,727 before. A run without these changes also failed none, so **the fleet shows no gain beyond its noise.** No later run kept the shard whole on a starved leader.
+
+## Both survivors kept leading
+
+Another model repeated that case, with the builds interleaved on otherwise unused cores of a crowded machine.
+
+| Build | Failed or unknown, thousands | Runs in which one survivor led nothing |
+|---|---|---|
+| Before | 568, 236, 210, 131, 214, 207 | 6 of 6 |
+| After | 408, 170, 547, 423, 88, 174 | 0 of 6; in the best, from about 10 s after the surge |
+| After, with races between slow nodes only if the source has stalled | 569, 543 | 0 of 2 |
+| After, without races | 402, 271 | 0 of 2 |
+| After, without the verdict by starvation | 51, 10 | 2 of 2 |
+| With the fix below | 1, 328, 81, 129 | 4 of 4 |
+
+The first two rows overlap, so the counts alone prove no regression. But the logs differ in every run, and the verdict cancelled the gain of the other changes. Races occur in the earlier build too, and removing them did not help.
+
+**Cause.** Both survivors declared themselves slow, and a slow leader hands over only to a voter that is not. So both led, and their snapshots waited behind their requests. Four urgent copies of 60 MB took 17 s from such a node. In the earlier build, a survivor that led nothing sent two of 87 MB in under 4 s.
+
+**Fix.** A starved node is not slow for that reason while one of its shards has no answering voter with clearly more CPU. The comparison of latencies then decides, as it did before, and made one of the two hand over. The test is `TestStarvedNodeIsNotSlowWhileOneShardHasOnlyStarvedVoters`.
+
+**Cost.** The verdict covers the whole node. So the other of the two keeps its remaining shards' leaderships until placement moves them. The quiet shards failed no request in those four runs. The fix was not run on the fleet.
 
 ## What stands in the way
 

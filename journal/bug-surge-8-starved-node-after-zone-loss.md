@@ -20,5 +20,6 @@
 
 - At first, 1.6 times less CPU sufficed. Nodes with 1.3 of 4 cores for a few seconds gave ten shards to two peers, one of which then led 18. Now it takes half of a healthy node's.
 - That still happened with 1.0 cores. The peer had a backlog for 20 s, and a p99 of up to 4.9 s, while the node had recovered and led nothing. A repair's snapshots excuse any saturation, and balance skips a shard that lacks a voter. `shedDegradedLeaders` now returns such leaderships. Its gain was not measured by itself.
+- Two starved survivors were both slow, so [both kept leading](bug-surge-1-starved-voter-beside-dead-one.md#both-survivors-kept-leading).
 
 **What stays.** The worst second of a repair was 1.1, 5.5 and 4.2 s, no better than before. In the last two runs, the hosts took over a core from four and two other survivors. No rule spares a voter its work as a follower, which `TestKnownBugRequiredFollowerWithoutCPUDelaysWrites` shows.
