@@ -12,3 +12,12 @@ A model that had written some of the fixes ran the 94 scripts of LOSS-56 to 86, 
 The scripts of earlier bugs were not run. This is not the audit after the last fix.
 
 On two cores and without root, every package passed, in two runs on nearby commits: the first was interrupted, and the second ran the rest. The simulation took 440 s of its 600.
+
+## The main job at 15425ebc
+
+`BACKGROUND_MIB=8 DURATION=35 bench/fleet/surge.sh`, alternating, on 32 cores that ran nothing else. No request failed, and no run had a violation. The differences are within the noise.
+
+| Build | The sale's worst second, ms | Other shards', ms | Lowest second, writes |
+|---|---|---|---|
+| 74ba1b09 | 631, 340, 254 | 144, 240, 136 | 51,645; 48,508; 55,038 |
+| 15425ebc | 240, 561, 377 | 148, 146, 167 | 53,699; 39,084; 51,738 |
