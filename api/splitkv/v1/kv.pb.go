@@ -1798,8 +1798,10 @@ type TxnAttempt struct {
 	PriorityMicros int64 `protobuf:"fixed64,4,opt,name=priority_micros,json=priorityMicros,proto3" json:"priority_micros,omitempty"`
 	// The home refuses the commit at any later log time.
 	DeadlineMicros int64 `protobuf:"fixed64,5,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The recovery epoch of the coordinator's route to the home when the attempt began. Zero if the home is the first partition. Cluster version 4.
+	HomeRecoveryEpoch uint64 `protobuf:"varint,6,opt,name=home_recovery_epoch,json=homeRecoveryEpoch,proto3" json:"home_recovery_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TxnAttempt) Reset() {
@@ -1863,6 +1865,13 @@ func (x *TxnAttempt) GetPriorityMicros() int64 {
 func (x *TxnAttempt) GetDeadlineMicros() int64 {
 	if x != nil {
 		return x.DeadlineMicros
+	}
+	return 0
+}
+
+func (x *TxnAttempt) GetHomeRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.HomeRecoveryEpoch
 	}
 	return 0
 }
@@ -5039,14 +5048,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
 	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12*\n" +
-	"\x05phase\x182 \x01(\v2\x14.splitkv.v1.TxnPhaseR\x05phase\"\xa2\x01\n" +
+	"\x05phase\x182 \x01(\v2\x14.splitkv.v1.TxnPhaseR\x05phase\"\xd2\x01\n" +
 	"\n" +
 	"TxnAttempt\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\fR\x04home\x12'\n" +
 	"\x0fpriority_micros\x18\x04 \x01(\x10R\x0epriorityMicros\x12'\n" +
-	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\"\xa7\x06\n" +
+	"\x0fdeadline_micros\x18\x05 \x01(\x10R\x0edeadlineMicros\x12.\n" +
+	"\x13home_recovery_epoch\x18\x06 \x01(\x04R\x11homeRecoveryEpoch\"\xa7\x06\n" +
 	"\bTxnPhase\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.splitkv.v1.TxnPhase.KindR\x04kind\x120\n" +
 	"\aattempt\x18\x02 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12\x17\n" +

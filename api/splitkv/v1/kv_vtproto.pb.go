@@ -474,6 +474,7 @@ func (m *TxnAttempt) CloneVT() *TxnAttempt {
 	r.IdLow = m.IdLow
 	r.PriorityMicros = m.PriorityMicros
 	r.DeadlineMicros = m.DeadlineMicros
+	r.HomeRecoveryEpoch = m.HomeRecoveryEpoch
 	if rhs := m.Home; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2080,6 +2081,9 @@ func (this *TxnAttempt) EqualVT(that *TxnAttempt) bool {
 		return false
 	}
 	if this.DeadlineMicros != that.DeadlineMicros {
+		return false
+	}
+	if this.HomeRecoveryEpoch != that.HomeRecoveryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4655,6 +4659,11 @@ func (m *TxnAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HomeRecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomeRecoveryEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.DeadlineMicros != 0 {
 		i -= 8
@@ -8047,6 +8056,9 @@ func (m *TxnAttempt) SizeVT() (n int) {
 	}
 	if m.DeadlineMicros != 0 {
 		n += 9
+	}
+	if m.HomeRecoveryEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomeRecoveryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11903,6 +11915,25 @@ func (m *TxnAttempt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeRecoveryEpoch", wireType)
+			}
+			m.HomeRecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HomeRecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22208,6 +22239,25 @@ func (m *TxnAttempt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DeadlineMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeRecoveryEpoch", wireType)
+			}
+			m.HomeRecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HomeRecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

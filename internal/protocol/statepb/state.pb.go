@@ -154,7 +154,7 @@ func (x Catalog_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_State.Descriptor instead.
 func (Catalog_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // What, besides a snapshot, returns a damaged replica to service.
@@ -211,7 +211,7 @@ func (x Catalog_Damage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Catalog_Damage.Descriptor instead.
 func (Catalog_Damage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13, 1}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14, 1}
 }
 
 // Applied is the replicated state that is not a row, as of one log index.
@@ -1118,7 +1118,9 @@ type TxnDecision struct {
 	// Unset if both its times are zero.
 	CommitTime *v1.TxnCommitTime `protobuf:"bytes,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// Set if a participant stores_result. Cluster version 4.
-	Result        *v1.TxnResult `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	Result *v1.TxnResult `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	// Only in a log entry: the records of result whose values it omits. Cluster version 4.
+	ValueSources  []*TxnValueSource `protobuf:"bytes,6,rep,name=value_sources,json=valueSources,proto3" json:"value_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1190,83 @@ func (x *TxnDecision) GetResult() *v1.TxnResult {
 	return nil
 }
 
+func (x *TxnDecision) GetValueSources() []*TxnValueSource {
+	if x != nil {
+		return x.ValueSources
+	}
+	return nil
+}
+
+// TxnValueSource gives a record the value of one in another decision of the same home, which is in the table.
+type TxnValueSource struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordIndex uint32                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	// These name the other decision's attempt, and its record.
+	IdHigh        uint64 `protobuf:"fixed64,2,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow         uint64 `protobuf:"fixed64,3,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	SourceIndex   uint32 `protobuf:"varint,4,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnValueSource) Reset() {
+	*x = TxnValueSource{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnValueSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnValueSource) ProtoMessage() {}
+
+func (x *TxnValueSource) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnValueSource.ProtoReflect.Descriptor instead.
+func (*TxnValueSource) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TxnValueSource) GetRecordIndex() uint32 {
+	if x != nil {
+		return x.RecordIndex
+	}
+	return 0
+}
+
+func (x *TxnValueSource) GetIdHigh() uint64 {
+	if x != nil {
+		return x.IdHigh
+	}
+	return 0
+}
+
+func (x *TxnValueSource) GetIdLow() uint64 {
+	if x != nil {
+		return x.IdLow
+	}
+	return 0
+}
+
+func (x *TxnValueSource) GetSourceIndex() uint32 {
+	if x != nil {
+		return x.SourceIndex
+	}
+	return 0
+}
+
 // Control is the body of a log entry that carries no effects.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1209,7 +1288,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1300,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1313,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Control) GetCommand() isControl_Command {
@@ -1401,7 +1480,7 @@ type SplitCommit struct {
 
 func (x *SplitCommit) Reset() {
 	*x = SplitCommit{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1492,7 @@ func (x *SplitCommit) String() string {
 func (*SplitCommit) ProtoMessage() {}
 
 func (x *SplitCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1505,7 @@ func (x *SplitCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommit.ProtoReflect.Descriptor instead.
 func (*SplitCommit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitCommit) GetSplitId() uint64 {
@@ -1469,7 +1548,7 @@ type SplitAbort struct {
 
 func (x *SplitAbort) Reset() {
 	*x = SplitAbort{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1560,7 @@ func (x *SplitAbort) String() string {
 func (*SplitAbort) ProtoMessage() {}
 
 func (x *SplitAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1573,7 @@ func (x *SplitAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitAbort.ProtoReflect.Descriptor instead.
 func (*SplitAbort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitAbort) GetSplitId() uint64 {
@@ -1552,7 +1631,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1643,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1656,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Catalog) GetFormatVersion() uint32 {
@@ -1683,7 +1762,7 @@ type TombstonePage struct {
 
 func (x *TombstonePage) Reset() {
 	*x = TombstonePage{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1774,7 @@ func (x *TombstonePage) String() string {
 func (*TombstonePage) ProtoMessage() {}
 
 func (x *TombstonePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1787,7 @@ func (x *TombstonePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonePage.ProtoReflect.Descriptor instead.
 func (*TombstonePage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TombstonePage) GetFormatVersion() uint32 {
@@ -1758,7 +1837,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1849,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1862,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -1891,7 +1970,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1982,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1995,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveryFence) GetEpoch() uint64 {
@@ -1955,7 +2034,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2046,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2059,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerPosition) GetNodeId() uint64 {
@@ -2037,7 +2116,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2128,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2141,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -2097,7 +2176,7 @@ type PostponedWrite_Event struct {
 
 func (x *PostponedWrite_Event) Reset() {
 	*x = PostponedWrite_Event{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2188,7 @@ func (x *PostponedWrite_Event) String() string {
 func (*PostponedWrite_Event) ProtoMessage() {}
 
 func (x *PostponedWrite_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2229,7 @@ type RecoveryFence_Shard struct {
 
 func (x *RecoveryFence_Shard) Reset() {
 	*x = RecoveryFence_Shard{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2241,7 @@ func (x *RecoveryFence_Shard) String() string {
 func (*RecoveryFence_Shard) ProtoMessage() {}
 
 func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2254,7 @@ func (x *RecoveryFence_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence_Shard.ProtoReflect.Descriptor instead.
 func (*RecoveryFence_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *RecoveryFence_Shard) GetId() uint64 {
@@ -2290,14 +2369,20 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vMODE_DELETE\x10\x03B\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_maxJ\x04\b\t\x10\n" +
-	"\"\x91\x02\n" +
+	"\"\xd8\x02\n" +
 	"\vTxnDecision\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.splitkv.v1.TxnAttemptR\aattempt\x12%\n" +
 	"\x0ecommit_version\x18\x02 \x01(\x04R\rcommitVersion\x12>\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1a.splitkv.v1.TxnParticipantR\fparticipants\x12:\n" +
 	"\vcommit_time\x18\x04 \x01(\v2\x19.splitkv.v1.TxnCommitTimeR\n" +
 	"commitTime\x12-\n" +
-	"\x06result\x18\x05 \x01(\v2\x15.splitkv.v1.TxnResultR\x06result\"\x9b\x04\n" +
+	"\x06result\x18\x05 \x01(\v2\x15.splitkv.v1.TxnResultR\x06result\x12E\n" +
+	"\rvalue_sources\x18\x06 \x03(\v2 .splitkv.state.v1.TxnValueSourceR\fvalueSources\"\x86\x01\n" +
+	"\x0eTxnValueSource\x12!\n" +
+	"\frecord_index\x18\x01 \x01(\rR\vrecordIndex\x12\x17\n" +
+	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
+	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12!\n" +
+	"\fsource_index\x18\x04 \x01(\rR\vsourceIndex\"\x9b\x04\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -2416,7 +2501,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(TxnLock_Mode)(0),             // 0: splitkv.state.v1.TxnLock.Mode
 	(Catalog_State)(0),            // 1: splitkv.state.v1.Catalog.State
@@ -2431,79 +2516,81 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*TxnIntent)(nil),             // 10: splitkv.state.v1.TxnIntent
 	(*TxnLock)(nil),               // 11: splitkv.state.v1.TxnLock
 	(*TxnDecision)(nil),           // 12: splitkv.state.v1.TxnDecision
-	(*Control)(nil),               // 13: splitkv.state.v1.Control
-	(*SplitCommit)(nil),           // 14: splitkv.state.v1.SplitCommit
-	(*SplitAbort)(nil),            // 15: splitkv.state.v1.SplitAbort
-	(*Catalog)(nil),               // 16: splitkv.state.v1.Catalog
-	(*TombstonePage)(nil),         // 17: splitkv.state.v1.TombstonePage
-	(*Identity)(nil),              // 18: splitkv.state.v1.Identity
-	(*RecoveryFence)(nil),         // 19: splitkv.state.v1.RecoveryFence
-	(*PeerPosition)(nil),          // 20: splitkv.state.v1.PeerPosition
-	(*PeerEpoch)(nil),             // 21: splitkv.state.v1.PeerEpoch
-	(*PostponedWrite_Event)(nil),  // 22: splitkv.state.v1.PostponedWrite.Event
-	(*RecoveryFence_Shard)(nil),   // 23: splitkv.state.v1.RecoveryFence.Shard
-	(*v1.Shard)(nil),              // 24: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 25: splitkv.v1.Split
-	(*WatchLease)(nil),            // 26: splitkv.state.v1.WatchLease
-	(*v1.ArchivePosition)(nil),    // 27: splitkv.v1.ArchivePosition
-	(*v1.RestoreFence)(nil),       // 28: splitkv.v1.RestoreFence
-	(*v1.TxnLink)(nil),            // 29: splitkv.v1.TxnLink
-	(*v1.TxnAttempt)(nil),         // 30: splitkv.v1.TxnAttempt
-	(*v1.TxnResultLock)(nil),      // 31: splitkv.v1.TxnResultLock
-	(*v1.TxnParticipant)(nil),     // 32: splitkv.v1.TxnParticipant
-	(*v1.TxnCommitTime)(nil),      // 33: splitkv.v1.TxnCommitTime
-	(*v1.TxnResult)(nil),          // 34: splitkv.v1.TxnResult
-	(*v1.SetCopyRateRequest)(nil), // 35: splitkv.v1.SetCopyRateRequest
-	(*RetainedLog)(nil),           // 36: splitkv.state.v1.RetainedLog
-	(*v1.Record)(nil),             // 37: splitkv.v1.Record
+	(*TxnValueSource)(nil),        // 13: splitkv.state.v1.TxnValueSource
+	(*Control)(nil),               // 14: splitkv.state.v1.Control
+	(*SplitCommit)(nil),           // 15: splitkv.state.v1.SplitCommit
+	(*SplitAbort)(nil),            // 16: splitkv.state.v1.SplitAbort
+	(*Catalog)(nil),               // 17: splitkv.state.v1.Catalog
+	(*TombstonePage)(nil),         // 18: splitkv.state.v1.TombstonePage
+	(*Identity)(nil),              // 19: splitkv.state.v1.Identity
+	(*RecoveryFence)(nil),         // 20: splitkv.state.v1.RecoveryFence
+	(*PeerPosition)(nil),          // 21: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 22: splitkv.state.v1.PeerEpoch
+	(*PostponedWrite_Event)(nil),  // 23: splitkv.state.v1.PostponedWrite.Event
+	(*RecoveryFence_Shard)(nil),   // 24: splitkv.state.v1.RecoveryFence.Shard
+	(*v1.Shard)(nil),              // 25: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 26: splitkv.v1.Split
+	(*WatchLease)(nil),            // 27: splitkv.state.v1.WatchLease
+	(*v1.ArchivePosition)(nil),    // 28: splitkv.v1.ArchivePosition
+	(*v1.RestoreFence)(nil),       // 29: splitkv.v1.RestoreFence
+	(*v1.TxnLink)(nil),            // 30: splitkv.v1.TxnLink
+	(*v1.TxnAttempt)(nil),         // 31: splitkv.v1.TxnAttempt
+	(*v1.TxnResultLock)(nil),      // 32: splitkv.v1.TxnResultLock
+	(*v1.TxnParticipant)(nil),     // 33: splitkv.v1.TxnParticipant
+	(*v1.TxnCommitTime)(nil),      // 34: splitkv.v1.TxnCommitTime
+	(*v1.TxnResult)(nil),          // 35: splitkv.v1.TxnResult
+	(*v1.SetCopyRateRequest)(nil), // 36: splitkv.v1.SetCopyRateRequest
+	(*RetainedLog)(nil),           // 37: splitkv.state.v1.RetainedLog
+	(*v1.Record)(nil),             // 38: splitkv.v1.Record
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	24, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	25, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	26, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	27, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
+	25, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	26, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	27, // 2: splitkv.state.v1.Applied.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	28, // 3: splitkv.state.v1.Applied.archive:type_name -> splitkv.v1.ArchivePosition
 	5,  // 4: splitkv.state.v1.TxnChanges.changes:type_name -> splitkv.state.v1.TxnChange
 	10, // 5: splitkv.state.v1.TxnChange.intent:type_name -> splitkv.state.v1.TxnIntent
 	9,  // 6: splitkv.state.v1.TxnChange.release:type_name -> splitkv.state.v1.TxnReference
 	12, // 7: splitkv.state.v1.TxnChange.decision:type_name -> splitkv.state.v1.TxnDecision
 	9,  // 8: splitkv.state.v1.TxnChange.forget:type_name -> splitkv.state.v1.TxnReference
-	28, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
-	29, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
-	29, // 11: splitkv.state.v1.TxnChange.renewed_links:type_name -> splitkv.v1.TxnLink
+	29, // 9: splitkv.state.v1.TxnChange.fence:type_name -> splitkv.v1.RestoreFence
+	30, // 10: splitkv.state.v1.TxnChange.link:type_name -> splitkv.v1.TxnLink
+	30, // 11: splitkv.state.v1.TxnChange.renewed_links:type_name -> splitkv.v1.TxnLink
 	7,  // 12: splitkv.state.v1.TxnChange.write_guard:type_name -> splitkv.state.v1.WriteGuard
 	8,  // 13: splitkv.state.v1.TxnChange.undone_writes:type_name -> splitkv.state.v1.UndoneWrites
 	6,  // 14: splitkv.state.v1.TxnChange.postponed_write:type_name -> splitkv.state.v1.PostponedWrite
-	22, // 15: splitkv.state.v1.PostponedWrite.events:type_name -> splitkv.state.v1.PostponedWrite.Event
-	29, // 16: splitkv.state.v1.UndoneWrites.home_versions:type_name -> splitkv.v1.TxnLink
-	30, // 17: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
+	23, // 15: splitkv.state.v1.PostponedWrite.events:type_name -> splitkv.state.v1.PostponedWrite.Event
+	30, // 16: splitkv.state.v1.UndoneWrites.home_versions:type_name -> splitkv.v1.TxnLink
+	31, // 17: splitkv.state.v1.TxnIntent.attempt:type_name -> splitkv.v1.TxnAttempt
 	11, // 18: splitkv.state.v1.TxnIntent.locks:type_name -> splitkv.state.v1.TxnLock
-	31, // 19: splitkv.state.v1.TxnIntent.result_lock:type_name -> splitkv.v1.TxnResultLock
+	32, // 19: splitkv.state.v1.TxnIntent.result_lock:type_name -> splitkv.v1.TxnResultLock
 	0,  // 20: splitkv.state.v1.TxnLock.mode:type_name -> splitkv.state.v1.TxnLock.Mode
-	30, // 21: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
-	32, // 22: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
-	33, // 23: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
-	34, // 24: splitkv.state.v1.TxnDecision.result:type_name -> splitkv.v1.TxnResult
-	25, // 25: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	14, // 26: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	15, // 27: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	24, // 28: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	35, // 29: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	26, // 30: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
-	27, // 31: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
-	1,  // 32: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	24, // 33: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	2,  // 34: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	36, // 35: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
-	21, // 36: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	20, // 37: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
-	19, // 38: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
-	23, // 39: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
-	37, // 40: splitkv.state.v1.PostponedWrite.Event.record:type_name -> splitkv.v1.Record
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	31, // 21: splitkv.state.v1.TxnDecision.attempt:type_name -> splitkv.v1.TxnAttempt
+	33, // 22: splitkv.state.v1.TxnDecision.participants:type_name -> splitkv.v1.TxnParticipant
+	34, // 23: splitkv.state.v1.TxnDecision.commit_time:type_name -> splitkv.v1.TxnCommitTime
+	35, // 24: splitkv.state.v1.TxnDecision.result:type_name -> splitkv.v1.TxnResult
+	13, // 25: splitkv.state.v1.TxnDecision.value_sources:type_name -> splitkv.state.v1.TxnValueSource
+	26, // 26: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	15, // 27: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	16, // 28: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	25, // 29: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	36, // 30: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	27, // 31: splitkv.state.v1.Control.watch_lease:type_name -> splitkv.state.v1.WatchLease
+	28, // 32: splitkv.state.v1.Control.archive_position:type_name -> splitkv.v1.ArchivePosition
+	1,  // 33: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	25, // 34: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	2,  // 35: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	37, // 36: splitkv.state.v1.Catalog.needed_log:type_name -> splitkv.state.v1.RetainedLog
+	22, // 37: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	21, // 38: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	20, // 39: splitkv.state.v1.Identity.recovery_fence:type_name -> splitkv.state.v1.RecoveryFence
+	24, // 40: splitkv.state.v1.RecoveryFence.shards:type_name -> splitkv.state.v1.RecoveryFence.Shard
+	38, // 41: splitkv.state.v1.PostponedWrite.Event.record:type_name -> splitkv.v1.Record
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -2513,7 +2600,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 	}
 	file_internal_protocol_statepb_watch_proto_init()
 	file_internal_protocol_statepb_state_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_protocol_statepb_state_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_protocol_statepb_state_proto_msgTypes[11].OneofWrappers = []any{
 		(*Control_SplitBegin)(nil),
 		(*Control_SplitCommit)(nil),
 		(*Control_SplitAbort)(nil),
@@ -2530,7 +2617,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
