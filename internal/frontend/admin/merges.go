@@ -34,7 +34,7 @@ func (s *Service) MergeShards(ctx context.Context, request *pb.MergeShardsReques
 		moved, target = left, right
 	}
 	from, to := placement.ChooseColocatingMove(moved.Route.Shard, target.Route.Shard, func(id ids.NodeID) *pb.Node {
-		found, _ := cluster.FindNode(id) // MoveShard reports an unknown node.
+		found, _ := cluster.FindNode(id) // newMoveCommand reports an unknown node.
 		return found.GetNode()
 	})
 	switch {
@@ -51,29 +51,32 @@ func (s *Service) MergeShards(ctx context.Context, request *pb.MergeShardsReques
 	case slices.ContainsFunc(target.Replicas, func(member *pb.ReplicaStatus) bool { return ids.NodeID(member.NodeId) == to && member.Disconnected }):
 		return nil, status.Errorf(codes.FailedPrecondition, "shard %d must first move to node %d, which is not live", moved.Route.Shard.Id, to)
 	case to != 0:
-		s.node.Load().Directory().PinShard(target.Route.Shard.ShardID())
-		moving, err := s.MoveShard(ctx, &pb.MoveShardRequest{ShardId: moved.Route.Shard.Id, FromNodeId: uint64(from), ToNodeId: uint64(to)})
-		if status.Code(err) == codes.FailedPrecondition && s.hasChanged(ctx, moved.Route.Shard) { // Placement has begun a move first.
-			err = status.Error(codes.Unavailable, status.Convert(err).Message())
+		command, err := newMoveCommand(cluster, moved.Route.Shard,
+			&pb.MoveShardRequest{ShardId: moved.Route.Shard.Id, FromNodeId: uint64(from), ToNodeId: uint64(to)})
+		if err != nil {
+			return nil, err
 		}
-		return &pb.MergeShardsResponse{MovingShard: moving}, err
+		s.node.Load().Directory().PinShard(target.Route.Shard.ShardID())
+		moving, err := s.relocate(ctx, command)
+		return &pb.MergeShardsResponse{MovingShard: moving}, markRefusalTransient(err)
 	}
 	result, err := s.execute(ctx, &peerpb.Command{
 		ShardId: left.Route.Shard.Id, Action: &peerpb.Command_Merge{Merge: &peerpb.Merge{RightShardId: right.Route.Shard.Id}},
 	})
-	// What is left to refuse is temporary: a split, or a replica of the right shard that has yet to apply its last move.
-	if status.Code(err) == codes.FailedPrecondition {
-		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, markRefusalTransient(err)
 	}
 	s.splits.put(result.Split.Split)
 	return &pb.MergeShardsResponse{Merge: result.Split.Split}, nil
 }
 
-func (s *Service) hasChanged(ctx context.Context, shard *pb.Shard) bool {
-	current, err := s.getStatus(ctx, shard.ShardID())
-	return err != nil || current.Moving || current.Route.Shard.Generation != shard.Generation
+// markRefusalTransient maps a leader's refusal of a step that the parents' statuses allowed. Its cause
+// is a concurrent split or change of members, which a status shows only once it has applied.
+func markRefusalTransient(err error) error {
+	if status.Code(err) == codes.FailedPrecondition {
+		return status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
+	return err
 }
 
 func (s *Service) getMergeParents(ctx context.Context, request *pb.MergeShardsRequest) (left, right *pb.ShardStatus, err error) {

@@ -33,6 +33,23 @@ func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (
 	if err != nil {
 		return nil, err
 	}
+	var shard *pb.Shard
+	if !request.AllowSharedFailureDomain {
+		current, err := s.getStatus(ctx, ids.ShardID(request.ShardId))
+		if err != nil {
+			return nil, err
+		}
+		shard = current.GetRoute().GetShard()
+	}
+	command, err := newMoveCommand(cluster, shard, request)
+	if err != nil {
+		return nil, err
+	}
+	return s.relocate(ctx, command)
+}
+
+// newMoveCommand refuses an unfit target. Unless shard is nil, it checks its failure domains, and ties the move to its generation.
+func newMoveCommand(cluster *pb.GetClusterResponse, shard *pb.Shard, request *pb.MoveShardRequest) (*peerpb.Command, error) {
 	target, err := cluster.FindNode(ids.NodeID(request.ToNodeId))
 	switch {
 	case err != nil:
@@ -43,18 +60,11 @@ func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (
 	case !target.Live && !target.LivenessUnknown:
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d is not live", request.ToNodeId)
 	}
-	move := &peerpb.Move{FromNodeId: request.FromNodeId, ToNodeId: request.ToNodeId}
-	if !request.AllowSharedFailureDomain {
-		current, err := s.getStatus(ctx, ids.ShardID(request.ShardId))
-		if err != nil {
-			return nil, err
-		}
-		if err := checkFailureDomains(cluster, current.GetRoute().GetShard(), request.FromNodeId, target.Node); err != nil {
-			return nil, err
-		}
-		move.Generation = current.GetRoute().GetShard().GetGeneration()
+	if err := checkFailureDomains(cluster, shard, request.FromNodeId, target.Node); err != nil {
+		return nil, err
 	}
-	return s.relocate(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Move{Move: move}})
+	move := &peerpb.Move{FromNodeId: request.FromNodeId, ToNodeId: request.ToNodeId, Generation: shard.GetGeneration()}
+	return &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Move{Move: move}}, nil
 }
 
 // checkFailureDomains refuses a move after which more voters of shard share a machine or a zone.
