@@ -1,10 +1,13 @@
 package operations_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -98,6 +101,39 @@ func TestMergeWaitsForChangeOfReplicaCount(t *testing.T) {
 	waitForReplicaCounts(3)
 	load.stop()
 	cluster.requireSeats(seats)
+}
+
+// A leader knows a change of members as soon as it proposes it, but its status shows only an applied one.
+func TestMergeWaitsForProposedChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{NodeCount: 3, SplitKeys: [][]byte{[]byte("m")}})
+	cluster.mustRun("cluster", "freeze")
+	rightID := cluster.listShards()[1].Route.Shard.ShardID()
+	for index := range 2 {
+		added, err := cluster.AddNode(harness.NewContext(t))
+		require.NoError(t, err)
+		waitUntil(t, "the new node is live", func() bool {
+			node, _ := cluster.getStatus().FindNode(cluster.NodeID(added))
+			return node.GetLive()
+		})
+		cluster.mustRun("shard", "move", formatID(rightID), "--from", formatID(cluster.NodeID(index+1)), "--to", formatID(cluster.NodeID(added)))
+	}
+	cluster.mustRun("shard", "transfer-leader", formatID(rightID), "--to", formatID(cluster.NodeID(0)))
+	admin, err := cluster.DialNode(0)
+	require.NoError(t, err)
+	defer admin.Close()
+
+	require.NoError(t, errors.Join(cluster.Pause(3), cluster.Pause(4)))
+	moveContext, cancel := context.WithTimeout(harness.NewContext(t), 200*time.Millisecond)
+	defer cancel()
+	_, err = admin.MoveShard(moveContext, &pb.MoveShardRequest{
+		ShardId: uint64(rightID), FromNodeId: uint64(cluster.NodeID(4)), ToNodeId: uint64(cluster.NodeID(2)),
+	})
+	require.Error(t, err, "the move cannot commit")
+	mergeContext, cancel := context.WithTimeout(harness.NewContext(t), 2*time.Second)
+	defer cancel()
+	_, err = admin.MergeShards(mergeContext, &pb.MergeShardsRequest{ShardId: uint64(rightID)})
+	require.Contains(t, []codes.Code{codes.Unavailable, codes.DeadlineExceeded}, status.Code(err), err)
 }
 
 func TestMergeBeginsNoMoveTowardANodeThatIsDown(t *testing.T) {
