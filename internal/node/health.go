@@ -109,6 +109,10 @@ func (n *Node) listVoterSets() (sets [][]ids.NodeID) {
 	return slices.CompactFunc(sets, slices.Equal)
 }
 
+func (h directoryHost) GetPendingSyncDuration() time.Duration {
+	return h.shared.Log.GetSyncTimes().Pending
+}
+
 func (n *Node) isSlow() bool { return n.shared.Health.IsSlow(n.shared.NodeID) }
 
 func (n *Node) getUnhealthyReason() string {

@@ -108,3 +108,6 @@ const FeatureStateParts = Feature(ClusterVersion4)
 
 // Allows reports whether a cluster at version v may use feature.
 func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }
+
+// FeaturePendingSyncReports allows a node to report the age of its log's running sync.
+const FeaturePendingSyncReports = Feature(ClusterVersion4)

@@ -251,6 +251,8 @@ func (n *testNode) SaveState(state []byte) {
 	}
 }
 
+func (*testNode) GetPendingSyncDuration() time.Duration { return 0 }
+
 func (n *testNode) RaiseDiskVersion(version ids.ClusterVersion) {
 	n.diskVersion = max(n.diskVersion, version)
 }

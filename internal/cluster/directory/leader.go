@@ -216,7 +216,7 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 	}
 	for index, m := range l.registry.members {
 		cluster.Nodes[index] = placement.Node{
-			Node: m.Node, Health: l.registry.getHealth(m, now), LiveDuration: now - m.liveSince, Load: m.load,
+			Node: m.Node, Health: l.registry.getPlacementHealth(m, now), LiveDuration: now - m.liveSince, Load: m.load,
 		}
 	}
 	for index, record := range l.shards.records.values {

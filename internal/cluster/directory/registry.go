@@ -42,6 +42,8 @@ type member struct {
 	isSynchronized bool
 	load           *pb.NodeLoad
 	diskVersion    ids.ClusterVersion
+	// pendingSyncDuration is the age of the running sync of its log, at the last report.
+	pendingSyncDuration time.Duration
 
 	// startTime is when this leader learned of the node.
 	startTime time.Duration
@@ -127,6 +129,7 @@ func (r *registry) recordReport(m *member, report *directorypb.Report, now time.
 	if (isLate || now-m.reportTime > r.deadNodeTimeout/2) && now >= m.graceUntil {
 		r.extendGrace(m, now)
 	}
+	r.recordPendingSync(m, time.Duration(report.PendingSyncSeconds)*time.Second, now)
 	m.isSynchronized = report.Node != nil || m.isSynchronized && isSameBoot && report.Sequence == m.sequence+1
 	m.hasReported = true
 	m.bootID = report.BootId
@@ -169,6 +172,27 @@ func (r *registry) extendGrace(returned *member, now time.Duration) {
 			m.graceUntil = now + recoveryGrace
 		}
 	}
+}
+
+// recordPendingSync spares the nodes whose disks froze together with that of m, once it has resumed: they may share their storage.
+func (r *registry) recordPendingSync(m *member, duration, now time.Duration) {
+	previous := m.pendingSyncDuration
+	if m.pendingSyncDuration = duration; duration >= previous || previous <= r.deadNodeTimeout/2 {
+		return
+	}
+	for _, other := range r.members {
+		if other.pendingSyncDuration > 0 && (other.pendingSyncDuration-previous).Abs() < liveTimeout {
+			other.graceUntil = now + recoveryGrace
+		}
+	}
+}
+
+// getPlacementHealth also counts a node with a frozen disk as dead. Recoveries and upgrades must not: it still runs.
+func (r *registry) getPlacementHealth(m *member, now time.Duration) placement.Health {
+	if m.pendingSyncDuration >= max(r.deadNodeTimeout, liveTimeout) && now >= m.graceUntil {
+		return placement.Dead
+	}
+	return r.getHealth(m, now)
 }
 
 func (m *member) isLive(now time.Duration) bool {

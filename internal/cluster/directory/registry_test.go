@@ -128,3 +128,27 @@ func TestForwardedJoinRulesOutOnlyItsEarlierIDs(t *testing.T) {
 	require.Len(t, members, 6)
 	require.EqualValues(t, 7, members[5].Id)
 }
+
+func TestDisksThatResumeTogetherAreSpared(t *testing.T) {
+	const start, frozenSeconds = time.Hour, uint32(2 * DefaultDeadNodeTimeout / time.Second)
+	r := &registry{deadNodeTimeout: DefaultDeadNodeTimeout}
+	sequence := uint64(0)
+	report := func(id ids.NodeID, pendingSyncSeconds uint32, now time.Duration) placement.Health {
+		sequence++
+		r.recordReport(r.find(id), &directorypb.Report{Sequence: sequence, PendingSyncSeconds: pendingSyncSeconds}, now)
+		return r.getPlacementHealth(r.find(id), now)
+	}
+	for id := range uint64(3) {
+		r.load(&directorypb.Entry{Node: &pb.Node{Id: id + 1, State: pb.Node_STATE_ACTIVE}}, start)
+	}
+	require.Equal(t, placement.Live, report(1, uint32(DefaultDeadNodeTimeout/time.Second)-1, start))
+	require.Equal(t, placement.Dead, report(1, frozenSeconds, start))
+	require.Equal(t, placement.Dead, report(2, frozenSeconds, start))
+	require.Equal(t, placement.Dead, report(3, 2*frozenSeconds, start))
+	require.Equal(t, placement.Live, r.getHealth(r.find(3), start), "a recovery must know that the node runs")
+
+	require.Equal(t, placement.Live, report(1, 0, start))
+	require.Equal(t, placement.Live, report(2, frozenSeconds, start))
+	require.Equal(t, placement.Dead, report(3, 2*frozenSeconds, start), "its disk froze at another time")
+	require.Equal(t, placement.Dead, report(2, frozenSeconds+10, start+recoveryGrace))
+}

@@ -64,6 +64,9 @@ func (r *reporter) buildReport(recordCount int) *directorypb.Report {
 		NodeId: r.options.Self.Id, BootId: r.bootID, Sequence: r.sequence, Load: r.options.Host.GetLoad(),
 		DiskVersion: uint32(r.options.Host.GetDiskVersion()),
 	}
+	if r.options.Host.GetDiskVersion().Allows(ids.FeaturePendingSyncReports) {
+		report.PendingSyncSeconds = uint32(r.options.Host.GetPendingSyncDuration() / time.Second)
+	}
 	for _, status := range r.options.Host.ListUnavailable() {
 		report.Load.UnavailableReplicaShardIds = append(report.Load.UnavailableReplicaShardIds, status.Route.GetShard().GetId())
 	}

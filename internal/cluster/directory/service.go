@@ -74,6 +74,8 @@ type Host interface {
 	GetSystemLeaderTerm() ids.Term
 	// GetLoad returns a value that the host does not modify afterwards.
 	GetLoad() *pb.NodeLoad
+	// GetPendingSyncDuration returns the age of the running sync of the node's log, or zero.
+	GetPendingSyncDuration() time.Duration
 	// ListUnavailable returns the local replicas that cannot vote or serve.
 	ListUnavailable() []*pb.ShardStatus
 	// ListLeaders describes the shards led here, the system shard included, in

@@ -877,9 +877,11 @@ type Report struct {
 	// No release below this cluster version can open the node's data directory.
 	DiskVersion uint32 `protobuf:"varint,9,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
 	// The latest Update.leader_time that the node had received.
-	MadeAfter     *LeaderTime `protobuf:"bytes,10,opt,name=made_after,json=madeAfter,proto3" json:"made_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MadeAfter *LeaderTime `protobuf:"bytes,10,opt,name=made_after,json=madeAfter,proto3" json:"made_after,omitempty"`
+	// The age of the running sync of the node's log.
+	PendingSyncSeconds uint32 `protobuf:"varint,11,opt,name=pending_sync_seconds,json=pendingSyncSeconds,proto3" json:"pending_sync_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -980,6 +982,13 @@ func (x *Report) GetMadeAfter() *LeaderTime {
 		return x.MadeAfter
 	}
 	return nil
+}
+
+func (x *Report) GetPendingSyncSeconds() uint32 {
+	if x != nil {
+		return x.PendingSyncSeconds
+	}
+	return 0
 }
 
 // LeaderTime is a reading of the monotonic clock of one term's leader.
@@ -2004,7 +2013,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
 	"\x11system_generation\x18\x04 \x01(\x04R\x10systemGeneration\x12\x1f\n" +
 	"\vsystem_term\x18\x05 \x01(\x04R\n" +
-	"systemTerm\"\xb1\x03\n" +
+	"systemTerm\"\xe3\x03\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x1a\n" +
@@ -2017,7 +2026,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fdisk_version\x18\t \x01(\rR\vdiskVersion\x12?\n" +
 	"\n" +
 	"made_after\x18\n" +
-	" \x01(\v2 .splitkv.directory.v1.LeaderTimeR\tmadeAfter\"8\n" +
+	" \x01(\v2 .splitkv.directory.v1.LeaderTimeR\tmadeAfter\x120\n" +
+	"\x14pending_sync_seconds\x18\v \x01(\rR\x12pendingSyncSeconds\"8\n" +
 	"\n" +
 	"LeaderTime\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +

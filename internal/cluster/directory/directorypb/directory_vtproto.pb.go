@@ -332,6 +332,7 @@ func (m *Report) CloneVT() *Report {
 	r.Sequence = m.Sequence
 	r.DiskVersion = m.DiskVersion
 	r.MadeAfter = m.MadeAfter.CloneVT()
+	r.PendingSyncSeconds = m.PendingSyncSeconds
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -1428,6 +1429,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if !this.MadeAfter.EqualVT(that.MadeAfter) {
+		return false
+	}
+	if this.PendingSyncSeconds != that.PendingSyncSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3207,6 +3211,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PendingSyncSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingSyncSeconds))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MadeAfter != nil {
 		size, err := m.MadeAfter.MarshalToSizedBufferVT(dAtA[:i])
@@ -5030,6 +5039,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.MadeAfter != nil {
 		l = m.MadeAfter.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PendingSyncSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingSyncSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7855,6 +7867,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingSyncSeconds", wireType)
+			}
+			m.PendingSyncSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingSyncSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12730,6 +12761,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingSyncSeconds", wireType)
+			}
+			m.PendingSyncSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingSyncSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
