@@ -3976,8 +3976,8 @@ type Response struct {
 	// Range delete, with replayed: an earlier attempt with this WriteID deleted the part. The part then counts
 	// as deleted by this call, but its remainder may have been sent before, and so has no new key.
 	ReplayedForWriteId bool `protobuf:"varint,290,opt,name=replayed_for_write_id,json=replayedForWriteId,proto3" json:"replayed_for_write_id,omitempty"`
-	// Only between nodes, with replayed: as in ReplayedWrite. Cluster version 4.
-	WrittenByMicros int64 `protobuf:"fixed64,350,opt,name=written_by_micros,json=writtenByMicros,proto3" json:"written_by_micros,omitempty"`
+	// Only between nodes, with replayed, and in the renewed result of a range delete: as in ReplayedWrite. Cluster version 4.
+	WrittenByMicros int64 `protobuf:"varint,350,opt,name=written_by_micros,json=writtenByMicros,proto3" json:"written_by_micros,omitempty"`
 	// Only between nodes: the state of the request's TxnAttempt.
 	TxnState TxnState `protobuf:"varint,50,opt,name=txn_state,json=txnState,proto3,enum=splitkv.v1.TxnState" json:"txn_state,omitempty"`
 	// Only between nodes: the index of the operation that conflicted, among the conditions and then the mutations.
@@ -5310,7 +5310,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
 	"\breplayed\x18\f \x01(\bR\breplayed\x122\n" +
 	"\x15replayed_for_write_id\x18\xa2\x02 \x01(\bR\x12replayedForWriteId\x12+\n" +
-	"\x11written_by_micros\x18\xde\x02 \x01(\x10R\x0fwrittenByMicros\x121\n" +
+	"\x11written_by_micros\x18\xde\x02 \x01(\x03R\x0fwrittenByMicros\x121\n" +
 	"\ttxn_state\x182 \x01(\x0e2\x14.splitkv.v1.TxnStateR\btxnState\x12%\n" +
 	"\x0econflict_index\x183 \x01(\rR\rconflictIndex\x12<\n" +
 	"\vparticipant\x184 \x01(\v2\x1a.splitkv.v1.TxnParticipantR\vparticipant\x12!\n" +

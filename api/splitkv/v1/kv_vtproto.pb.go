@@ -6710,12 +6710,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf9
 	}
 	if m.WrittenByMicros != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WrittenByMicros))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenByMicros))
 		i--
 		dAtA[i] = 0x15
 		i--
-		dAtA[i] = 0xf1
+		dAtA[i] = 0xf0
 	}
 	if m.ReplayedForWriteId {
 		i--
@@ -8962,7 +8961,7 @@ func (m *Response) SizeVT() (n int) {
 		n += 3
 	}
 	if m.WrittenByMicros != 0 {
-		n += 10
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenByMicros))
 	}
 	if m.CommitDeadlineMicros != 0 {
 		n += 10
@@ -18178,15 +18177,24 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplayedForWriteId = bool(v != 0)
 		case 350:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenByMicros", wireType)
 			}
 			m.WrittenByMicros = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenByMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.WrittenByMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 351:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)
@@ -28421,15 +28429,24 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplayedForWriteId = bool(v != 0)
 		case 350:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenByMicros", wireType)
 			}
 			m.WrittenByMicros = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenByMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.WrittenByMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 351:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitDeadlineMicros", wireType)

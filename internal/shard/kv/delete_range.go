@@ -39,15 +39,17 @@ func (e *Evaluator) evaluateDeleteRange(write *Write, response *pb.Response) err
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		setRefusalOutcome(write.id.isInDoubt, response)
 	} else if response.Replayed {
-		response.ReplayedForWriteId, response.Id = write.id.sequence != 0 && response.Id == write.id.computeDigest(), 0
 		e.renewChainRow(write, response)
+		response.ReplayedForWriteId, response.Id = write.id.sequence != 0 && response.Id == write.id.computeDigest(), 0
 	}
 	return err
 }
 
 // newDeleteRangeResult names the write in the stored response's Id, which every release overwrites at a replay.
-func newDeleteRangeResult(write *Write, response *pb.Response) result {
-	stored := &pb.Response{Id: write.id.computeDigest(), Outcome: response.Outcome, Version: response.Version, Remainder: response.Remainder}
+func newDeleteRangeResult(writeDigest uint64, response *pb.Response) result {
+	stored := &pb.Response{
+		Id: writeDigest, Outcome: response.Outcome, Version: response.Version, Remainder: response.Remainder, WrittenByMicros: response.WrittenByMicros,
+	}
 	detail, _ := stored.MarshalVT() // cannot fail
 	return result{detail: detail}
 }
@@ -58,14 +60,19 @@ func (id *writeID) computeDigest() uint64 {
 }
 
 // renewChainRow keeps a replayed part deleted only once, for as long as its caller repeats the chain for a shard that is down.
-func (e *Evaluator) renewChainRow(write *Write, response *pb.Response) {
-	if response.Remainder == nil && !write.request.DeleteRange.IsRemainder {
+// The renewed row stores replayed.WrittenByMicros, which its expiry no longer implies.
+func (e *Evaluator) renewChainRow(write *Write, replayed *pb.Response) {
+	if replayed.Remainder == nil && !write.request.DeleteRange.IsRemainder {
 		return
 	}
 	row := write.idempotency
 	stored := e.idempotency.get(row.hashedKey, &row.stored)
 	if expiry := e.getTTLBase(write).Add(write.getIdempotencyWindow()); expiry > stored.expiry {
-		e.putIdempotencyRow(row.hashedKey, record{version: e.assignVersion(), expiry: expiry, value: bytes.Clone(stored.value)})
+		value := bytes.Clone(stored.value)
+		if replayed.WrittenByMicros != 0 {
+			value = newDeleteRangeResult(replayed.Id, replayed).appendTo(value[:fingerprintBytes])
+		}
+		e.putIdempotencyRow(row.hashedKey, record{version: e.assignVersion(), expiry: expiry, value: value})
 	}
 }
 

@@ -32,7 +32,7 @@ func getValueRowKey(conflict *pb.Record, checksum uint64) hashedKey {
 // newIdempotencyResult returns the result for a row that lasts until expiry, and writes its value row if it needs one.
 func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, expiry ids.Timestamp) result {
 	if write.request.DeleteRange != nil {
-		return newDeleteRangeResult(write, response)
+		return newDeleteRangeResult(write.id.computeDigest(), response)
 	}
 	valueBytes := len(response.Current.GetValue())
 	// The conflict of a phase may lie in another partition, which cannot hold the value row.

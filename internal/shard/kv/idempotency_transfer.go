@@ -84,7 +84,7 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 			window = maxIdempotencyWindow
 		}
 		expiry := min(ids.Timestamp(loaded.ExpiresAtMicros), e.ttlBase.Add(window))
-		e.putIdempotencyRow(hashKey(storeKey), record{version: version, expiry: expiry, value: loaded.Result})
+		e.putIdempotencyRow(hashKey(storeKey), record{version: version, expiry: expiry, value: ReplaceOldResult(loaded.Result, e.entry.LogTime)})
 	}
 	response.Outcome, response.Version, response.LoadedCount = pb.Outcome_OUTCOME_APPLIED, uint64(version), uint32(len(results))
 }

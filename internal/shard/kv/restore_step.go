@@ -71,9 +71,7 @@ func (e *Evaluator) evaluateRestoreStep(write *Write, response *pb.Response) {
 	case step.Action == pb.RestoreStep_ACTION_RECORD_UNDONE_WRITES:
 		e.recordRestoredUndoneWrites(step, part)
 	case step.Action == pb.RestoreStep_ACTION_CHECK_REPLAY:
-		if failure = e.checkReplayedWrite(step.ReplayedWrite, part); failure != nil {
-			e.renewUndoneWrites(part)
-		}
+		failure = e.checkReplayedWrite(step.ReplayedWrite, part)
 	case step.Action == pb.RestoreStep_ACTION_GUARD || step.Action == pb.RestoreStep_ACTION_UNGUARD:
 		failure = e.changeWriteGuards(step, part)
 	default:

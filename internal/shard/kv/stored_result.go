@@ -16,7 +16,8 @@ import (
 // not pass on the fields with which an evaluator instructs a node, such as txn_state.
 
 // storedResultFields has the fields of pb.Response that the result of an idempotency key can have.
-var storedResultFields = listResponseFields("id", "outcome", "version", "counters", "current", "failure", "records", "remainder", "conflict_index", "txn_home")
+var storedResultFields = listResponseFields(
+	"id", "outcome", "version", "counters", "current", "failure", "records", "remainder", "conflict_index", "txn_home", "written_by_micros")
 
 func listResponseFields(names ...protoreflect.Name) map[protowire.Number]bool {
 	fields, numbers := (&pb.Response{}).ProtoReflect().Descriptor().Fields(), map[protowire.Number]bool{}
@@ -44,7 +45,7 @@ func isIdempotencyRowValid(value []byte) bool {
 		}
 	}
 	var response pb.Response
-	if stored.fillResponse(&response) != nil {
+	if stored.fillResponse(&response) != nil || response.WrittenByMicros != 0 && response.Outcome != pb.Outcome_OUTCOME_APPLIED {
 		return false
 	}
 	if isValueOmitted(&response) { // The replay replaces its failure.

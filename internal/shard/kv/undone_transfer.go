@@ -39,6 +39,15 @@ func (s *ShardReader) listUndoneResults(keyRange keys.Range) (results []*pb.Idem
 	return results
 }
 
+// ReplaceOldResult returns what a restore at time now loads for the value of an idempotency row. A backup has no expired entry,
+// so that is a missing result if renewals have kept the row for over maxExactWriteAge.
+func ReplaceOldResult(value []byte, now ids.Timestamp) []byte {
+	if first, err := decodeIdempotencyRow(value); err == nil && first.WrittenByMicros != 0 && isOldWrite(first.WrittenByMicros, now) {
+		return missingResult.appendTo(slices.Clip(value[:fingerprintBytes]))
+	}
+	return value
+}
+
 func encodeUndoneWrites(undone *statepb.UndoneWrites) *pb.IdempotencyResult {
 	start := []byte(cmp.Or(string(undone.Start), "\x00"))
 	step, _ := (&pb.RestoreStep{

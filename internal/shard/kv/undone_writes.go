@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,9 +15,19 @@ import (
 
 // A restore of a prefix keeps the idempotency rows, because a repeated transaction would apply
 // twice outside the prefix. But the retry of a write that it has undone must not report success.
+//
+// An entry describes the undone writes exactly until it expires. The row of a range delete can outlive that, because each replay
+// renews it. So a key that has had an entry always keeps one, whose last_version covers every write that was undone there.
 
 // maxUndoneRangeCount bounds what each flush stores. Beyond it, a backup's entries are joined into one for the whole shard.
 const maxUndoneRangeCount = 4 * maxFenceCount
+
+// maxExactWriteAge is the age of a write up to which no entry that covers it can have expired, even with an offset between two clocks.
+const maxExactWriteAge = maxIdempotencyWindow - time.Minute
+
+func isOldWrite(writtenByMicros int64, now ids.Timestamp) bool {
+	return ids.Timestamp(writtenByMicros) <= now.Add(-maxExactWriteAge)
+}
 
 // recordReplacement requires that part is fenced, so that it has had its last write.
 func (e *Evaluator) recordReplacement(step *pb.RestoreStep, part keys.Range) {
@@ -60,12 +72,11 @@ func (e *Evaluator) addUndoneWrites(step *pb.RestoreStep, part keys.Range, lastV
 		AfterMicros: step.SourceTimeMicros, AfterVersion: step.SourceVersion, LastVersion: lastVersion, ExpiryMicros: int64(expiry),
 		HomeVersions: slices.Clone(step.HomeVersions), RunId: step.Fence.RunId,
 	}
-	for _, earlier := range e.txns.ListUndoneWrites(keys.Range{}) {
-		if ids.Timestamp(earlier.ExpiryMicros) <= e.entry.LogTime {
-			e.logTxnChange(&statepb.TxnChange{UndoneWrites: &statepb.UndoneWrites{Start: earlier.Start, End: earlier.End}})
-		} else if earlier.Range().Overlaps(part) {
+	e.joinExpiredUndoneWrites()
+	for _, earlier := range e.txns.ListUndoneWrites(part) {
+		next.LastVersion, next.ExpiryMicros = max(next.LastVersion, earlier.LastVersion), max(next.ExpiryMicros, earlier.ExpiryMicros)
+		if ids.Timestamp(earlier.ExpiryMicros) > e.entry.LogTime {
 			next.AfterMicros, next.AfterVersion = min(next.AfterMicros, earlier.AfterMicros), min(next.AfterVersion, earlier.AfterVersion)
-			next.LastVersion, next.ExpiryMicros = max(next.LastVersion, earlier.LastVersion), max(next.ExpiryMicros, earlier.ExpiryMicros)
 			for _, homes := range earlier.HomeVersions {
 				if !slices.ContainsFunc(next.HomeVersions, homes.EqualVT) {
 					next.HomeVersions = pb.LimitHomeVersions(append(next.HomeVersions, homes))
@@ -76,21 +87,19 @@ func (e *Evaluator) addUndoneWrites(step *pb.RestoreStep, part keys.Range, lastV
 	e.logTxnChange(&statepb.TxnChange{UndoneWrites: next.WithRange(part)})
 }
 
-// renewUndoneWrites makes the entries of part outlast the row of a range delete, which its rejected replay has renewed in another shard.
-// It renews whole entries, because renewing only part would add two entries for each replay.
-func (e *Evaluator) renewUndoneWrites(part keys.Range) {
-	const renewalInterval = time.Minute
-	expiry := e.ttlBase.Add(maxIdempotencyWindow)
-	needsRenewal := func(undone *statepb.UndoneWrites) bool {
-		return ids.Timestamp(undone.ExpiryMicros) < expiry && undone.Range().Overlaps(part)
-	}
-	if !slices.ContainsFunc(e.txns.ListUndoneWrites(part), needsRenewal) {
-		return
-	}
-	for _, undone := range e.txns.ListUndoneWrites(e.keyRange) {
-		if needsRenewal(undone) {
-			undone.ExpiryMicros = int64(expiry.Add(renewalInterval))
-			e.logTxnChange(&statepb.TxnChange{UndoneWrites: undone})
+// joinExpiredUndoneWrites replaces each run of expired entries with one, which rejects no write younger than maxExactWriteAge.
+func (e *Evaluator) joinExpiredUndoneWrites() {
+	for entries := e.txns.ListUndoneWrites(keys.Range{}); len(entries) > 0; entries = entries[1:] {
+		first := entries[0]
+		if ids.Timestamp(first.ExpiryMicros) > e.entry.LogTime {
+			continue
+		}
+		joined := &statepb.UndoneWrites{Start: first.Start, End: first.End, AfterMicros: math.MaxInt64, LastVersion: first.LastVersion, ExpiryMicros: first.ExpiryMicros}
+		for ; len(entries) > 1 && ids.Timestamp(entries[1].ExpiryMicros) <= e.entry.LogTime; entries = entries[1:] {
+			joined.End, joined.LastVersion = entries[1].End, max(joined.LastVersion, entries[1].LastVersion)
+		}
+		if !joined.EqualVT(first) {
+			e.logTxnChange(&statepb.TxnChange{UndoneWrites: joined})
 		}
 	}
 }
@@ -102,13 +111,13 @@ func (e *Evaluator) checkUndoneResult(write *Write, stored record, replayed *pb.
 		return nil
 	}
 	partition, _ := keys.DecodeIdempotencyKey(write.idempotency.key)
-	// This exceeds the time of the write by expiryGrace, which covers the offset between two clocks.
-	writtenBy := int64(stored.expiry.Add(-write.getIdempotencyWindow()))
+	// This exceeds the time of the write by expiryGrace, which covers the offset between two clocks. A renewed row stores it.
+	writtenBy := cmp.Or(replayed.WrittenByMicros, int64(stored.expiry.Add(-write.getIdempotencyWindow())))
 	written, deletion := keys.GetPartitionRange(partition), write.request.DeleteRange
 	if deletion != nil {
 		written = deletion.GetDeletedPart(replayed)
 	}
-	if (deletion != nil || write.phase != nil) && e.clusterVersion.Allows(ids.FeatureRestoreHistory) {
+	if replayed.WrittenByMicros = 0; (deletion != nil || write.phase != nil) && e.clusterVersion.Allows(ids.FeatureRestoreHistory) {
 		replayed.WrittenByMicros = writtenBy
 	}
 	return e.checkReplayedWrite(&pb.ReplayedWrite{Home: replayed.GetReplayedHome(partition), Version: replayed.Version, WrittenByMicros: writtenBy}, written)
@@ -119,6 +128,7 @@ func (e *Evaluator) checkReplayedWrite(replayed *pb.ReplayedWrite, written keys.
 	if fence := findClearedFence(e.txns, written); fence != nil { // The restore may not have recorded its replacement yet.
 		return fence.NewFailure()
 	}
+	isOld := isOldWrite(replayed.WrittenByMicros, e.entry.LogTime)
 	for _, undone := range e.txns.ListUndoneWrites(written) {
 		afterVersion := undone.AfterVersion
 		for _, homes := range undone.HomeVersions {
@@ -126,9 +136,12 @@ func (e *Evaluator) checkReplayedWrite(replayed *pb.ReplayedWrite, written keys.
 				afterVersion = min(afterVersion, homes.Version)
 			}
 		}
-		if replayed.Version > afterVersion && replayed.Version <= undone.LastVersion && replayed.WrittenByMicros > undone.AfterMicros {
+		if replayed.Version <= undone.LastVersion && (isOld || replayed.Version > afterVersion && replayed.WrittenByMicros > undone.AfterMicros) {
 			expiry := ids.Timestamp(min(replayed.WrittenByMicros, int64(e.ttlBase))).Add(pb.IdempotencyWindow)
-			delay := max(expiry.Sub(e.entry.LogTime), 0).Truncate(time.Second) + time.Second
+			delay := expiry.Sub(e.entry.LogTime).Truncate(time.Second) + time.Second
+			if delay <= 0 { // A replay has renewed the row.
+				delay = pb.IdempotencyWindow
+			}
 			return &pb.Failure{
 				Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(delay.Milliseconds()),
 				Message: fmt.Sprintf("the write with this idempotency key applied, but a restore of its prefix may have undone it; "+

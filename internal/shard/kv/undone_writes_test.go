@@ -11,7 +11,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // The backup has the participant through version 5, and the homes before "p" through version 2.
@@ -119,25 +118,26 @@ func (s *testShard) executeSeatStep(runID uint64, action pb.RestoreStep_Action, 
 	}})
 }
 
-func (s *testShard) replaceSeats() {
-	for _, action := range []pb.RestoreStep_Action{
-		pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_RECORD_REPLACEMENT, pb.RestoreStep_ACTION_RELEASE,
+// replaceRange runs the steps of a restore whose backup has the writes through sourceVersion.
+func (s *testShard) replaceRange(start, end string, sourceVersion uint64) {
+	for _, step := range []*pb.RestoreStep{
+		{Action: pb.RestoreStep_ACTION_FENCE}, {Action: pb.RestoreStep_ACTION_CLEAR},
+		{Action: pb.RestoreStep_ACTION_RECORD_REPLACEMENT, SourceVersion: sourceVersion}, {Action: pb.RestoreStep_ACTION_RELEASE},
 	} {
-		require.Equal(s.t, pb.Outcome_OUTCOME_APPLIED, s.executeSeatStep(1, action, nil).Outcome)
+		step.Fence = &pb.RestoreFence{Start: []byte(start), End: []byte(end), RestoreId: 1, RunId: 1}
+		require.Equal(s.t, pb.Outcome_OUTCOME_APPLIED, s.executeRequest(&pb.Request{RestoreStep: step}).Outcome)
 	}
 }
 
-// Each replay of a range delete renews its row, in a shard that may not know of the restore.
-func TestUndoneWritesOutlastEachRejectedReplay(t *testing.T) {
-	s := newTestShard(t)
-	replayed := &pb.ReplayedWrite{Version: s.execute(newIncrement("seat", 1)).Version, WrittenByMicros: int64(s.now)}
-	s.replaceSeats()
-	for range 4 {
-		s.now = s.now.Add(pb.IdempotencyWindow - time.Minute)
-		require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, s.executeSeatStep(1, pb.RestoreStep_ACTION_CHECK_REPLAY, replayed).Failure.GetReason())
-		s.applyAll()
-		require.GreaterOrEqual(t, s.newLockingReader().Locks.ListUndoneWrites(keys.Range{})[0].ExpiryMicros, int64(s.now.Add(maxIdempotencyWindow)))
-	}
+func (s *testShard) deleteRemainder() *pb.Response {
+	return s.executeRequest(&pb.Request{DeleteRange: &pb.DeleteRangeRequest{
+		Start: []byte("order"), End: []byte("table"), IdempotencyKey: []byte("id"), IsRemainder: true,
+	}})
+}
+
+func (s *testShard) checkSeatReplay(version uint64, writtenByMicros int64) pb.Failure_Reason {
+	write := &pb.ReplayedWrite{Version: version, WrittenByMicros: writtenByMicros}
+	return s.executeSeatStep(1, pb.RestoreStep_ACTION_CHECK_REPLAY, write).Failure.GetReason()
 }
 
 func TestOnlyTakeOverEndsRunThatHasClearedKeys(t *testing.T) {
@@ -154,47 +154,92 @@ func TestOnlyTakeOverEndsRunThatHasClearedKeys(t *testing.T) {
 	requireOutcome(pb.Outcome_OUTCOME_APPLIED, 3, pb.RestoreStep_ACTION_FENCE)
 }
 
-// The replays renew the row in home, but their checks do not reach restored.
-func TestKnownBugUncheckedReplaysOutlastUndoneWrites(t *testing.T) {
-	home, restored := newTestShard(t), newTestShard(t)
-	deleteRange := func() *pb.Response {
-		return home.executeRequest(&pb.Request{DeleteRange: &pb.DeleteRangeRequest{
-			Start: []byte("order"), End: []byte("table"), IdempotencyKey: []byte("id"), IsRemainder: true,
-		}})
-	}
-	restore := func(runID uint64, start, end string) {
-		for _, action := range []pb.RestoreStep_Action{
-			pb.RestoreStep_ACTION_FENCE, pb.RestoreStep_ACTION_CLEAR, pb.RestoreStep_ACTION_RECORD_REPLACEMENT, pb.RestoreStep_ACTION_RELEASE,
-		} {
-			fence := &pb.RestoreFence{Start: []byte(start), End: []byte(end), RestoreId: runID, RunId: runID}
-			require.Nil(t, restored.executeRequest(&pb.Request{RestoreStep: &pb.RestoreStep{Action: action, Fence: fence}}).Failure)
+// The replays renew the row in home for an hour, whether or not their checks reach restored.
+func TestRenewedRangeDeleteStaysUndoneAfterEntryExpires(t *testing.T) {
+	for _, laterRange := range [][2]string{{"x", "y"}, {"s", "t"}, {"a", "z"}} {
+		for _, isChecked := range []bool{false, true} {
+			home, restored := newTestShard(t), newTestShard(t)
+			checkReplay := func() pb.Failure_Reason {
+				replayed := home.deleteRemainder()
+				require.True(t, replayed.Replayed)
+				return restored.checkSeatReplay(replayed.Version, replayed.WrittenByMicros)
+			}
+			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, home.deleteRemainder().Outcome)
+			restored.replaceRange("s", "t", 0)
+			require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay())
+			for range 2 {
+				for range 6 {
+					home.now = home.now.Add(pb.IdempotencyWindow / 2)
+					require.True(t, home.deleteRemainder().Replayed)
+					if restored.now = home.now; isChecked {
+						require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay())
+					}
+				}
+				kept := restored.execute(newIncrement("seat", 1)).Version
+				restored.replaceRange(laterRange[0], laterRange[1], kept)
+				require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay())
+				require.Zero(t, restored.checkSeatReplay(kept, int64(restored.now)))
+			}
 		}
 	}
-	checkReplay := func() *pb.Failure {
-		replayed := deleteRange()
-		require.True(t, replayed.Replayed)
-		write := &pb.ReplayedWrite{Version: replayed.Version, WrittenByMicros: replayed.WrittenByMicros}
-		return restored.executeSeatStep(1, pb.RestoreStep_ACTION_CHECK_REPLAY, write).Failure
-	}
-	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, deleteRange().Outcome)
-	restore(1, "s", "t")
-	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, checkReplay().GetReason())
+}
 
-	for range 5 {
-		home.now = home.now.Add(pb.IdempotencyWindow / 2)
-		require.True(t, deleteRange().Replayed)
+func TestRenewedRangeDeleteIsNotUndoneByEarlierRestore(t *testing.T) {
+	s := newTestShard(t)
+	s.replaceRange("s", "t", 0)
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.deleteRemainder().Outcome)
+	for range 12 {
+		s.now = s.now.Add(pb.IdempotencyWindow / 2)
+		s.replaceRange("x", "y", 0)
+		response := s.deleteRemainder()
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, response.Outcome)
+		require.True(t, response.Replayed)
 	}
-	restored.now = home.now
-	restore(2, "x", "y")
-	failure := checkReplay()
-	knownbugs.ExpectFailure(t, "LOSS-109", failure == nil, fmt.Sprintf("the check of the undone range delete's replay has the failure %v", failure))
+}
+
+func TestRestoredShardLacksResultOfRangeDeleteThatOutlivesEntries(t *testing.T) {
+	source := newTestShard(t)
+	replayInRestoredShard := func() *pb.Response {
+		source.applyAll()
+		load, target := &pb.LoadRequest{}, newTestShard(t)
+		reader := &ShardReader{Shard: &pb.Shard{}, Reader: *source.newLockingReader()}
+		require.NoError(t, reader.ScanIdempotencyResults(nil, func(result *pb.IdempotencyResult) bool {
+			load.IdempotencyResults = append(load.IdempotencyResults, result)
+			return true
+		}))
+		target.now = source.now
+		require.EqualValues(t, 1, target.executeRequest(&pb.Request{Load: load}).LoadedCount)
+		return target.deleteRemainder()
+	}
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, source.deleteRemainder().Outcome)
+	for index := range 6 {
+		source.now = source.now.Add(pb.IdempotencyWindow / 2)
+		require.True(t, source.deleteRemainder().Replayed)
+		response := replayInRestoredShard()
+		if index < 3 {
+			require.True(t, response.Replayed && response.Outcome == pb.Outcome_OUTCOME_APPLIED)
+		} else {
+			require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, response.Failure.GetReason())
+		}
+	}
+}
+
+func TestExpiredUndoneWritesAreJoined(t *testing.T) {
+	s := newTestShard(t)
+	for index := range 50 {
+		s.now = s.now.Add(maxIdempotencyWindow + time.Minute)
+		prefix := fmt.Sprintf("seat%02d", index*7%50)
+		s.replaceRange(prefix+"a", prefix+"b", 0)
+		s.applyAll()
+		require.LessOrEqual(t, len(s.newLockingReader().Locks.ListUndoneWrites(keys.Range{})), 3)
+	}
 }
 
 // Each flush, split and backup processes every entry.
 func TestRejectedReplaysDoNotFragmentUndoneWrites(t *testing.T) {
 	s := newTestShard(t)
 	replayed := &pb.ReplayedWrite{Version: s.execute(newIncrement("seat", 1)).Version, WrittenByMicros: int64(s.now)}
-	s.replaceSeats()
+	s.replaceRange("s", "t", 0)
 	for index := range byte(10) {
 		s.now = s.now.Add(time.Minute)
 		response := s.executeRequest(&pb.Request{RestoreStep: &pb.RestoreStep{
@@ -207,5 +252,4 @@ func TestRejectedReplaysDoNotFragmentUndoneWrites(t *testing.T) {
 	entries := s.newLockingReader().Locks.ListUndoneWrites(keys.Range{})
 	require.Len(t, entries, 1)
 	require.Equal(t, keys.Range{Start: []byte("s"), End: []byte("t")}, entries[0].Range())
-	require.GreaterOrEqual(t, entries[0].ExpiryMicros, int64(s.now.Add(maxIdempotencyWindow)))
 }

@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -258,6 +259,9 @@ func convertRecords(records []*pb.Record) []client.Record {
 // loadIdempotencyResults may write a result twice, which is harmless: no client can change or delete one.
 func (r *restoreRun) loadIdempotencyResults(ctx context.Context, results []*pb.IdempotencyResult) error {
 	results = slices.DeleteFunc(results, kv.IsUndoneWrites)
+	for _, result := range results { // A node of v0.5.0 does not do this itself.
+		result.Result = kv.ReplaceOldResult(result.Result, ids.Timestamp(time.Now().UnixMicro()))
+	}
 	loadPrefix := func(ctx context.Context) error {
 		response, err := submitRequest(ctx, r.store, &pb.Request{Load: &pb.LoadRequest{IdempotencyResults: results}})
 		if err == nil && response.LoadedCount == 0 {
