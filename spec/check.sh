@@ -79,6 +79,11 @@ expect_violation SPLIT_DROPS_DECISIONS 'whole_reads|whole_backups'
 expect_violation SPLIT_DROPS_INTENTS whole_reads
 expect_violation NO_SWEEPER all_reclaimed
 
+verify_model recovered_home.pml
+expect_violation NO_LOST_MARK exactly_once
+expect_violation EPOCH_OF_FENCE exactly_once
+expect_violation NO_EPOCH new_key_accepted
+
 verify_model deadline.pml
 expect_violation NO_COMMIT_DEADLINE events_in_order
 expect_violation LATE_ABORT_NOT_LOGGED atomic_commit

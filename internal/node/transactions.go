@@ -28,6 +28,7 @@ func (n *Node) newTransactionService() *transactions.Service {
 		Runtime: n.shared.Runtime, Queues: n.options.Budget.Queues, Execute: n.gateway.Execute, GetClusterTime: n.shared.Peers.ClusterTime,
 		CheckEnabled: n.checkTransactionsEnabled, FindShard: findShard, CountWithheld: n.gateway.CountWithheld,
 		GetClusterVersion: n.shared.Host.GetClusterVersion,
+		FindRecoveryEpoch: func(key []byte) uint64 { return n.routes.Lookup(key).GetShard().GetRecoveryEpoch() },
 		FindTable: func(key []byte) *txntable.Applied {
 			if local := n.replicas.get(findShard(key)); local != nil && isServingLeader(local.View()) {
 				return local.GetTxnTable()

@@ -107,6 +107,49 @@ func TestRetryDoesNotRepeatTransactionWhoseCommitIsLost(t *testing.T) {
 	}, withTwoShards, withNodeCount(9))
 }
 
+// otherTxnKey shares a shard with healthyTxnKey.
+const otherTxnKey = "b#key"
+
+// newKeyedIncrements has its home in the partition of lostTxnKey, and stores its result in that of healthyTxnKey.
+func newKeyedIncrements() *pb.Request {
+	request := addOperations(NewIncrement(healthyTxnKey), NewIncrement(otherTxnKey), NewIncrement(lostTxnKey))
+	request.Txn.Mutations[2].Max, request.Txn.IdempotencyKey = new(int64(10)), []byte("order")
+	return request
+}
+
+func TestIdempotencyKeyIsRejectedIfRecoveryOfHomeHasLostItsCommit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		gateway := s.findMachineWithoutUserShard()
+		s.isolateFollowerFrom(matchPhase(pb.TxnPhase_KIND_COMMIT))
+		// The first partition keeps its lock until the recovery has lost the decision.
+		s.Network.Drop(stepMatcher(func(request *pb.Request) bool { return request.Resolution.GetCommitResult() != nil }).matchPacket)
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.sendUnrecorded(gateway, newKeyedIncrements()).GetOutcome())
+		s.executeUnrecordedThrough(gateway, NewGet(otherTxnKey))
+		reboot(s.leader)
+		s.loseMachines(s.other)
+		s.recoverShards(gateway, newRecoveryOfAll())
+
+		s.Equal(pb.Failure_REASON_RESULTS_MISSING, s.sendUnrecorded(gateway, newKeyedIncrements()).GetFailure().GetReason())
+		s.Equal("1", string(s.executeUnrecordedThrough(gateway, NewGet(otherTxnKey)).Records[0].Value))
+	}, withTwoShards, withNodeCount(9))
+}
+
+func TestAttemptThatIsAbortedJustAfterRecoveryOfHomeStartsAgain(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		gateway := s.findMachineWithoutUserShard()
+		s.loseMachines(s.other, s.leader)
+		s.recoverShards(gateway, newRecoveryOfAll())
+		var response *pb.Response
+		held := s.Network.Hold(matchPhase(pb.TxnPhase_KIND_COMMIT).matchPacket)
+		gateway.Send(newKeyedIncrements(), func(answer *pb.Response) { response = answer })
+		s.WaitUntil("the commit is sent", func() bool { return len(held.Packets) > 0 })
+		s.Zero(s.executeUnrecordedThrough(s.follower, NewGet(healthyTxnKey)).Records[0].Version, "the get must abort the attempt")
+		held.Release()
+		s.WaitUntil("the transaction ends", func() bool { return response != nil })
+		s.Equal([]int64{1, 1, 1}, response.Counters, "%v", response)
+	}, withTwoShards, withNodeCount(9))
+}
+
 // The survivor has every acknowledged entry, so Check requires that no transaction is divided.
 func TestTransactionsStayAtomicThroughRecovery(t *testing.T) {
 	runScenario(t, func(s *scenario) {

@@ -12,6 +12,9 @@ func (s *Shard) ShardID() ids.ShardID { return ids.ShardID(s.GetId()) }
 // Range returns the keys that the shard owns.
 func (s *Shard) Range() keys.Range { return keys.Range{Start: s.GetStart(), End: s.GetEnd()} }
 
+// GetRecoveryEpoch returns a number that each `shard recover` of the shard's keys raises, and that no split, merge or move lowers. s may be nil.
+func (s *Shard) GetRecoveryEpoch() uint64 { return s.GetGeneration() / ids.RecoveryEpochStride }
+
 // FindReplica returns the member with the given ID, or nil.
 func (s *Shard) FindReplica(id ids.ReplicaID) *Replica {
 	for _, replica := range s.GetReplicas() {

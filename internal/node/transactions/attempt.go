@@ -68,6 +68,9 @@ func startAttemptAt(s *sender, t *transaction, now ids.Timestamp) {
 		IdHigh: s.Runtime.Uint64(), IdLow: s.Runtime.Uint64(), Home: t.parts[t.homeIndex].partition,
 		PriorityMicros: int64(t.priority), DeadlineMicros: int64(now.Add(pb.TxnAttemptLifetime)),
 	}}
+	if t.homeIndex != firstIndex {
+		a.descriptor.HomeRecoveryEpoch = s.FindRecoveryEpoch(a.descriptor.Home)
+	}
 	t.setCharge(t.byteCount)
 	for index := range t.iterateParticipants {
 		a.sendPrepare(index)

@@ -49,6 +49,8 @@ type Options struct {
 	CheckEnabled func() *pb.Failure
 	// FindShard returns the shard that owns key, as far as the node knows.
 	FindShard func(key []byte) ids.ShardID
+	// FindRecoveryEpoch returns the pb.Shard.GetRecoveryEpoch of that shard. Execute sends no later request for key to a shard of a lower one.
+	FindRecoveryEpoch func(key []byte) uint64
 	// FindTable returns the table of the shard that owns key, or nil unless the node leads it.
 	FindTable func(key []byte) *txntable.Applied
 }

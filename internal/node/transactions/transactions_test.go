@@ -48,6 +48,7 @@ func newTestNode(t require.TestingT) *testNode {
 		GetClusterVersion: func() ids.ClusterVersion { return ids.MaxClusterVersion },
 		CheckEnabled:      func() *pb.Failure { return nil },
 		FindShard:         func(key []byte) ids.ShardID { return ids.ShardID(key[0]) },
+		FindRecoveryEpoch: func([]byte) uint64 { return 0 },
 		GetClusterTime:    n.scheduler.Now, FindTable: func([]byte) *txntable.Applied { return n.table },
 	})
 	return n

@@ -49,6 +49,8 @@ type Base struct {
 	Range       keys.Range
 	LogTime     ids.Timestamp
 	LastVersion ids.Version
+	// RecoveryEpoch is pb.Shard.GetRecoveryEpoch.
+	RecoveryEpoch uint64
 	// ReceiptStarts are the ascending former boundaries inside Range at which load sessions have receipts.
 	ReceiptStarts [][]byte
 	// Retries and Txns, which may be nil, become the Evaluator's own.
@@ -94,6 +96,7 @@ type Evaluator struct {
 	releasedIndex ids.Index
 	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
 	missingResultsExpiry ids.Timestamp
+	recoveryEpoch        uint64
 	onExpiringRecord     func(userKey []byte, expiry, checkTime ids.Timestamp)
 
 	// The entry being built.
@@ -140,6 +143,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		loadFences:           loadFences{shardVersion: base.LastVersion},
 		answeredVersion:      base.LastVersion,
 		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
+		recoveryEpoch:        base.RecoveryEpoch,
 	}
 }
 

@@ -86,7 +86,8 @@ func (e *Evaluator) mayRepeatLostCommit(write *Write) bool {
 }
 
 // mayHaveLostCommit reports whether the shard could have accepted the commit of attempt before MarkResultsMissing; see checkAttempt.
+// An attempt that names the shard's recovery epoch began after the last recovery, whatever the clocks say.
 func (e *Evaluator) mayHaveLostCommit(attempt *pb.TxnAttempt) bool {
-	return e.missingResultsExpiry > e.entry.LogTime && e.clusterVersion.Allows(ids.FeatureExactCounters) &&
+	return attempt.HomeRecoveryEpoch < e.recoveryEpoch && e.missingResultsExpiry > e.entry.LogTime && e.clusterVersion.Allows(ids.FeatureExactCounters) &&
 		attempt.StartTime() <= e.missingResultsExpiry.Add(expiryGrace+deadlineSlack-pb.IdempotencyWindow)
 }

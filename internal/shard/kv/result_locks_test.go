@@ -85,35 +85,42 @@ func TestBackupWithoutLockedResultRejectsOnlyItsKey(t *testing.T) {
 }
 
 // retryAbortedAttempt prepares an attempt in s, has home abort it, and returns the response to a retry with its idempotency key.
-func (s *testShard) retryAbortedAttempt(home *testShard, idempotencyKey string, beforeDecision func()) *pb.Response {
+func (s *testShard) retryAbortedAttempt(home *testShard, idempotencyKey string, beforeDecision func(*pb.TxnAttempt)) *pb.Response {
 	txn := newIncrement("order", 1)
 	txn.IdempotencyKey = []byte(idempotencyKey)
 	attempt, prepared := s.prepareWithResultLock(&pb.TxnResultLock{IdempotencyKey: txn.IdempotencyKey, Fingerprint: txn.ComputeFingerprint()})
-	beforeDecision()
+	beforeDecision(attempt)
 	decided := home.executeRequest(&pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_DECIDE, Attempt: attempt}})
 	s.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, decided.GetCommit())})
 	return s.execute(txn)
 }
 
-func TestKnownBugRecoveredHomeRejectsKeyOfLaterAttempt(t *testing.T) {
-	first, home := newTestShard(t), newTestShard(t)
-	home.base.Retries.MarkResultsMissing(home.now)
-	home.changeLeader()
-	first.now, home.now = first.now.Add(5*time.Second), home.now.Add(5*time.Second)
-	failure := first.retryAbortedAttempt(home, "later", func() {}).Failure
-	knownbugs.ExpectFailure(t, "HANG-94", failure != nil, fmt.Sprint("the retry of an attempt that began 5 s after the recovery failed with ", failure))
+func (s *testShard) recoverShard() {
+	s.base.Retries.MarkResultsMissing(s.now)
+	s.base.RecoveryEpoch++
+	s.changeLeader()
+}
+
+func TestRecoveredHomeRejectsKeyOnlyIfAttemptNamesEarlierEpoch(t *testing.T) {
+	for epoch, isRejected := range []bool{true, true, false} {
+		first, home := newTestShard(t), newTestShard(t)
+		home.recoverShard()
+		home.recoverShard()
+		first.now, home.now = first.now.Add(5*time.Second), home.now.Add(5*time.Second)
+		failure := first.retryAbortedAttempt(home, "later", func(attempt *pb.TxnAttempt) { attempt.HomeRecoveryEpoch = uint64(epoch) }).Failure
+		require.Equal(t, isRejected, failure != nil, "epoch %d: %v", epoch, failure)
+	}
 }
 
 // Other partitions may have the writes of an attempt whose commit the recovery has lost.
 func TestRecoveredHomeRejectsOnlyKeysOfUnfinishedAttempts(t *testing.T) {
 	first, home := newTestShard(t), newTestShard(t)
-	unfinished := first.retryAbortedAttempt(home, "unfinished", func() {
+	unfinished := first.retryAbortedAttempt(home, "unfinished", func(*pb.TxnAttempt) {
 		first.now, home.now = first.now.Add(time.Minute), home.now.Add(time.Minute)
-		home.base.Retries.MarkResultsMissing(home.now)
-		home.changeLeader()
+		home.recoverShard()
 	})
 	require.Equal(t, pb.Failure_REASON_RESULTS_MISSING, unfinished.Failure.GetReason())
 	first.now, home.now = first.now.Add(time.Minute), home.now.Add(time.Minute)
-	require.Nil(t, first.retryAbortedAttempt(home, "later", func() {}).Failure)
+	require.Nil(t, first.retryAbortedAttempt(home, "later", func(*pb.TxnAttempt) {}).Failure)
 	require.Nil(t, home.commitWithRecord(0).Failure)
 }
