@@ -301,3 +301,7 @@ All runs have TLS, disks of 125 MiB/s and the full sizes, with `COMPETE_AT=8 SUR
 | 12 | | 0.8; 0.6 | 169,989; 0 | 87 | 408; 4.2 |
 
 At equal steal, the repair is about 1.4 to 1.8 times as far after 80 s without yielding. **The sale's failures show no gain:** they follow the hosts, and whether the shard split before its leader died. Run 10 failed none without any of the later rules. Apart from run 3, the sale failed requests only in its surge's backlog, which in runs 1 and 6 outlasted the zone's loss.
+
+## With one of two starved voters kept free
+
+The questions: does [the last fix for starved voters](bug-surge-1-starved-voter-beside-dead-one.md#both-survivors-kept-leading) change the sale's failures at full size, does the sale fail requests without a competitor, and when does the last child's move end? One machine has neither the 24 disks nor the cores for 316,000 writes/s.
