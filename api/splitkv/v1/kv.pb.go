@@ -3787,7 +3787,7 @@ type Request struct {
 	// The generation of the route that the caller used; zero if it keeps none.
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How much longer the caller waits for this attempt; zero if it does not say.
-	// A node may refuse an attempt that it cannot start within three quarters of this.
+	// A node may refuse an attempt that has waited for half of this, and sooner in an overload.
 	RemainingMs uint32 `protobuf:"varint,7,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// The ID of the RelayAdvice that the caller follows for this shard; 1 if it has
 	// none, and zero if it takes none.

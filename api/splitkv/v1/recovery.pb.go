@@ -462,7 +462,7 @@ func (x *SurvivingReplica) GetLogTimeMicros() int64 {
 type UncertainTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The partition of its first operation.
+	// The partition that stores its decision.
 	Home            []byte `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	StartTimeMicros int64  `protobuf:"varint,3,opt,name=start_time_micros,json=startTimeMicros,proto3" json:"start_time_micros,omitempty"`
 	// If set, it has committed, or the recovery commits it. Otherwise no replica knows whether it has.
