@@ -12,4 +12,4 @@ Passing the lost ranges in the request was rejected. An export of one prefix doe
 
 **Tests.** `TestPartialScansWaitOnceForAllLocksOfUnavailableHome` failed without it. `TestPartialExportFailsAtLaterLocksUnlessNodeIsOld` covers the command. The tester's script took 10 to 11 s in four runs with 315 to 400 locks.
 
-**Cost.** A new field. A node of v0.5.0 rejects it, and the export continues without it; such a node names no locked partition, so its stuck locks still stop the export. Each gap still rewrites and syncs the export's marker.
+**Cost.** A new field. A node of v0.5.0 rejects it, and the export continues without it; such a node names no locked partition, so [each of its stuck locks takes 3 s](bug-loss-105-partial-backup-locked-keys.md#nodes-of-v050). Each gap still rewrites and syncs the export's marker.

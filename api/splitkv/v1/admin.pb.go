@@ -2618,10 +2618,12 @@ type ReadShardResponse struct {
 	// In the first message: the shard was restored without results that would not have expired yet.
 	LacksIdempotencyResults bool `protobuf:"varint,6,opt,name=lacks_idempotency_results,json=lacksIdempotencyResults,proto3" json:"lacks_idempotency_results,omitempty"`
 	// Ascending, and before the first record: the keys whose writes are read as aborted because of the request's lost_shards.
-	// Those writes may have been acknowledged. A node of v0.5.0 sends none.
-	LockedKeys    [][]byte `protobuf:"bytes,80,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those writes may have been acknowledged.
+	LockedKeys [][]byte `protobuf:"bytes,80,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
+	// In the first message: locked_keys has all such keys. A node of v0.5.0 sets neither field.
+	NamesLockedKeys bool `protobuf:"varint,81,opt,name=names_locked_keys,json=namesLockedKeys,proto3" json:"names_locked_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadShardResponse) Reset() {
@@ -2701,6 +2703,13 @@ func (x *ReadShardResponse) GetLockedKeys() [][]byte {
 		return x.LockedKeys
 	}
 	return nil
+}
+
+func (x *ReadShardResponse) GetNamesLockedKeys() bool {
+	if x != nil {
+		return x.NamesLockedKeys
+	}
+	return false
 }
 
 type WritePieceRequest struct {
@@ -2973,7 +2982,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x17accepts_missing_results\x18\x04 \x01(\bR\x15acceptsMissingResults\x122\n" +
 	"\vlost_shards\x18P \x03(\v2\x11.splitkv.v1.ShardR\n" +
 	"lostShards\x12\x11\n" +
-	"\x03end\x18\xbe\x01 \x01(\fR\x03end\"\xd0\x02\n" +
+	"\x03end\x18\xbe\x01 \x01(\fR\x03end\"\xfc\x02\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
@@ -2982,7 +2991,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x12:\n" +
 	"\x19lacks_idempotency_results\x18\x06 \x01(\bR\x17lacksIdempotencyResults\x12\x1f\n" +
 	"\vlocked_keys\x18P \x03(\fR\n" +
-	"lockedKeys\"\x8d\x01\n" +
+	"lockedKeys\x12*\n" +
+	"\x11names_locked_keys\x18Q \x01(\bR\x0fnamesLockedKeys\"\x8d\x01\n" +
 	"\x11WritePieceRequest\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.splitkv.v1.ReadShardRequestR\x05shard\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.splitkv.v1.BackupTargetR\x06target\x12\x12\n" +

@@ -891,6 +891,7 @@ func (m *ReadShardResponse) CloneVT() *ReadShardResponse {
 	r.Index = m.Index
 	r.LastVersion = m.LastVersion
 	r.LacksIdempotencyResults = m.LacksIdempotencyResults
+	r.NamesLockedKeys = m.NamesLockedKeys
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -2206,6 +2207,9 @@ func (this *ReadShardResponse) EqualVT(that *ReadShardResponse) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.NamesLockedKeys != that.NamesLockedKeys {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4553,6 +4557,18 @@ func (m *ReadShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamesLockedKeys {
+		i--
+		if m.NamesLockedKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.LockedKeys) > 0 {
 		for iNdEx := len(m.LockedKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LockedKeys[iNdEx])
@@ -5584,6 +5600,9 @@ func (m *ReadShardResponse) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NamesLockedKeys {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11007,6 +11026,26 @@ func (m *ReadShardResponse) UnmarshalVT(dAtA []byte) error {
 			m.LockedKeys = append(m.LockedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.LockedKeys[len(m.LockedKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesLockedKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesLockedKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16617,6 +16656,26 @@ func (m *ReadShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LockedKeys = append(m.LockedKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesLockedKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesLockedKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

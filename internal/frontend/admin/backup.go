@@ -169,7 +169,7 @@ func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func
 func sendShard(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*pb.ReadShardResponse) error) error {
 	defer reader.Close()
 	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
-	batch.LacksIdempotencyResults = reader.LacksIdempotencyResults()
+	batch.LacksIdempotencyResults, batch.NamesLockedKeys = reader.LacksIdempotencyResults(), true
 	if batch.LacksIdempotencyResults && !request.AcceptsMissingResults {
 		return status.Errorf(codes.FailedPrecondition, "read shard %d: it was restored without idempotency keys, which this command cannot record; "+
 			"upgrade the command, or wait until %v after the restore", reader.Shard.Id, pb.IdempotencyWindow)

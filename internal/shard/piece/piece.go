@@ -52,6 +52,8 @@ type Descriptor struct {
 	IsMissing bool `json:"missing,omitempty"`
 	// LockedKeys ascend. Each may lack an acknowledged write of a transaction whose home did not serve.
 	LockedKeys [][]byte `json:"locked_keys,omitempty"`
+	// HasUnnamedLockedKeys means that any of the piece's keys may be such a key, because its node could not name them.
+	HasUnnamedLockedKeys bool `json:"has_unnamed_locked_keys,omitempty"`
 	// LacksIdempotencyResults is set only in the progress file, and in a manifest with a missing piece or a locked key. Any other says it with its format version.
 	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
 }

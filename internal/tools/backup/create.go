@@ -125,6 +125,7 @@ func (w *pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *p
 			written.End, written.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
 			written.Index, written.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
 			written.LacksIdempotencyResults = message.LacksIdempotencyResults
+			written.HasUnnamedLockedKeys = !message.NamesLockedKeys && len(listLostRanges(w.source)) > 0
 			checker = piece.NewChecker(written)
 		}
 		for _, key := range message.LockedKeys {

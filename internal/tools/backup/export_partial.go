@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/finchline/splitkv/client"
@@ -15,6 +16,9 @@ import (
 
 // lockedPageTimeout suffices for a node to report a lock as unresolvable.
 const lockedPageTimeout = 3 * time.Second
+
+// oldLockTimeoutMessage is all that a node of v0.5.0 says of a stuck lock.
+const oldLockTimeoutMessage = "a key stayed locked by unfinished transactions"
 
 // PartialStore is the source of one export. Its snapshot pages omit the shards that do
 // not serve, and the partitions whose locks cannot be resolved without such a shard.
@@ -27,6 +31,8 @@ type PartialStore struct {
 	notify  func(message string)
 	// hasOldNode means that a node has rejected ScanRequest.fail_at_stuck_lock.
 	hasOldNode bool
+	// hasMetLock means that a scan has timed out at a lock whose partition its node did not name.
+	hasMetLock bool
 	// saveMissingRanges, if set, is called after each change of MissingRanges.
 	saveMissingRanges func() error
 }
@@ -71,7 +77,7 @@ func (s *PartialStore) scanUnlessLocked(ctx context.Context, start, end, cursor 
 	}
 	promptContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	failsAtStuckLock := len(s.skipped) > 0 && cursor == "" && !s.hasOldNode
+	failsAtStuckLock := (len(s.skipped) > 0 || s.hasMetLock) && cursor == "" && !s.hasOldNode
 	if failsAtStuckLock {
 		promptContext = partitionread.WithFailAtStuckLock(promptContext)
 	}
@@ -79,6 +85,13 @@ func (s *PartialStore) scanUnlessLocked(ctx context.Context, start, end, cursor 
 	if failsAtStuckLock && isRejected(err, client.ReasonInvalid) {
 		s.hasOldNode = true
 		return s.scanUnlessLocked(ctx, start, end, cursor, limit)
+	}
+	if rejected, isRejection := errors.AsType[*client.RejectedError](err); isRejection && rejected.LockedPartition == "" && strings.HasSuffix(rejected.Message, oldLockTimeoutMessage) {
+		if s.hasMetLock = true; s.hasOldNode {
+			// A page ends before a locked partition, so a scan waits only for the one in which it starts.
+			rejected.LockedPartition = string(keys.Partition([]byte(start)))
+		}
+		return page, err
 	}
 	if getLockedPartition(err) == "" && errors.Is(err, context.DeadlineExceeded) {
 		return s.LineStore.ScanSnapshotPage(ctx, start, end, cursor, limit)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/partitionread"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // outageStore has one page for each record. Its keys do not serve, are locked, or interrupt the export.
@@ -118,27 +116,38 @@ func TestPartialExportFailsAtLaterLocksUnlessNodeIsOld(t *testing.T) {
 	}
 }
 
-// unnamedLockStore rejects a scan of a stuck lock as a node of v0.5.0 does, without its partition.
+// unnamedLockStore ends a page before the locked partition, and rejects a scan that starts there without naming it.
 type unnamedLockStore struct{ *countingStore }
 
 func (s unnamedLockStore) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error) {
 	page, err := s.countingStore.ScanSnapshotPage(ctx, start, end, cursor, limit)
-	if getLockedPartition(err) != "" {
-		err = &client.RejectedError{Reason: client.ReasonOverloaded}
+	if partition := getLockedPartition(err); partition > start {
+		return client.Page{NextStart: partition}, nil
+	} else if partition != "" {
+		err = &client.RejectedError{Reason: client.ReasonOverloaded, Message: "deadline exceeded; last failure: a key stayed locked by unfinished transactions"}
 	}
 	return page, err
 }
 
-func TestKnownBugStuckLockOnOldNodeStopsPartialExport(t *testing.T) {
-	var exportError error
-	synctest.Test(t, func(t *testing.T) {
-		store := unnamedLockStore{&countingStore{outageStore: newOutageStore("seat#1", "zone"), isOld: true}}
-		store.lockedPartition = "seat#"
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-		defer cancel()
-		partial, err := NewPartialStore(ctx, store, keys.Range{}, func(string) {})
-		require.NoError(t, err)
-		exportError = ExportFile(ctx, partial, keys.Range{}, filepath.Join(t.TempDir(), "export"), false, new(Progress))
-	})
-	knownbugs.ExpectFailure(t, "LOSS-105", exportError != nil, fmt.Sprint("the export ended with: ", exportError))
+// A later node names a stuck lock, so its other timeouts are only contention.
+func TestPartialExportPassesUnnamedLockOnlyOnOldNode(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := unnamedLockStore{&countingStore{outageStore: newOutageStore("order", "seat#1", "seat#2", "zone"), isOld: isOld}}
+			store.lockedPartition = "seat#"
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			partial, err := NewPartialStore(ctx, store, keys.Range{}, func(string) {})
+			require.NoError(t, err)
+			path := filepath.Join(t.TempDir(), "export")
+			if err = ExportFile(ctx, partial, keys.Range{}, path, false, new(Progress)); !isOld {
+				require.Error(t, err)
+				require.Empty(t, partial.MissingRanges)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, keys.RangeSet{{Start: []byte("seat#1"), End: []byte("seat$")}}, partial.MissingRanges)
+			require.Equal(t, 2, countLines(t, path))
+		})
+	}
 }

@@ -183,7 +183,7 @@ func (c *fakeCluster) ReadShard(
 	shardStart, end := state.findShard(string(request.Start))
 	message := &pb.ReadShardResponse{
 		Shard:       &pb.Shard{Id: max(request.ShardId, 2), Start: []byte(shardStart), End: []byte(end)},
-		LastVersion: state.lastVersions[shardStart],
+		LastVersion: state.lastVersions[shardStart], NamesLockedKeys: true,
 	}
 	if request.CaptureId == 0 {
 		message.Index = 1

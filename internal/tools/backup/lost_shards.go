@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -135,19 +136,44 @@ func (s *FilledSource) findLostRoute(key []byte) *pb.Route {
 	return nil
 }
 
+// errLockedKeysUnnamed ends a read at the first message of a node of v0.5.0.
+var errLockedKeysUnnamed = errors.New("the node names no locked keys")
+
+// readSurvivingShard sets NamesLockedKeys in the first message if every key that may lack an acknowledged write is among the locked keys.
+func (s *FilledSource) readSurvivingShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
+	pastLocks, hasBegun := request.CloneVT(), false
+	for _, route := range s.LostRoutes {
+		pastLocks.LostShards = append(pastLocks.LostShards, route.Shard)
+	}
+	err := s.Source.ReadShard(ctx, node, pastLocks, func(message *pb.ReadShardResponse) error {
+		if hasBegun = hasBegun || message.NamesLockedKeys; !hasBegun {
+			return errLockedKeysUnnamed
+		}
+		return visit(message)
+	})
+	if !errors.Is(err, errLockedKeysUnnamed) {
+		return err
+	}
+	// Without lost shards, every release waits until the earlier locks are gone, so a read that begins has no locked key.
+	err = s.Source.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
+		message.NamesLockedKeys, hasBegun = true, true
+		return visit(message)
+	})
+	if hasBegun || !adminclient.IsTransient(err) {
+		return err
+	}
+	return s.Source.ReadShard(ctx, node, pastLocks, visit)
+}
+
 // ReadShard implements Source.
 func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
 	lost := s.findLostRoute(request.Start)
 	if lost == nil {
-		request = request.CloneVT()
-		for _, route := range s.LostRoutes {
-			request.LostShards = append(request.LostShards, route.Shard)
-		}
-		return s.Source.ReadShard(ctx, node, request, visit)
+		return s.readSurvivingShard(ctx, node, request, visit)
 	}
 	shard := lost.Shard.CloneVT()
 	// The results since the earlier backup are lost, although their writes may have changed surviving shards.
-	header := &pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: true}
+	header := &pb.ReadShardResponse{Shard: shard, LacksIdempotencyResults: true, NamesLockedKeys: true}
 	if shard.End = shard.Range().Intersect(keys.Range{End: request.End}).End; s.earlier == nil {
 		return visit(header)
 	}
@@ -157,6 +183,7 @@ func (s *FilledSource) ReadShard(ctx context.Context, node ids.NodeID, request *
 	for _, piece := range s.earlier.Manifest.Pieces {
 		if overlap := span.Intersect(piece.GetRange()); overlap.Contains(overlap.Start) {
 			pieces, header.LastVersion = append(pieces, piece), max(header.LastVersion, uint64(piece.LastVersion))
+			header.NamesLockedKeys = header.NamesLockedKeys && !s.earlier.Manifest.mayHaveUnnamedLockedKeys(piece)
 			header.LockedKeys = append(header.LockedKeys, slices.DeleteFunc(slices.Clone(piece.LockedKeys), func(key []byte) bool { return !span.Contains(key) })...)
 		}
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +14,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // leaderlessSource serves no shard until electionTime.
@@ -78,16 +76,51 @@ func TestBackupNamesKeysThatLostShardKeepsLocked(t *testing.T) {
 	}
 }
 
-// The fake cluster, like a node of v0.5.0, never sets locked_keys, so any of its keys may lack an acknowledged write.
-func TestKnownBugPartialBackupThroughOldNodeNamesNoLockedKey(t *testing.T) {
-	source, directory, key := newFilledSource(t, newFakeCluster("\x40")), t.TempDir(), []byte("\x01seat")
-	if source.earlier = nil; source.findLostRoute(key) != nil {
-		key = key[1:]
+// oldNodeSource names no locked keys, like a node of v0.5.0. It reads the shard of lockedKey only past the locks of lost shards.
+type oldNodeSource lockedSource
+
+func (s oldNodeSource) ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error {
+	return s.Source.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
+		if len(request.LostShards) == 0 && message.Shard != nil && message.Shard.Range().Contains(s.lockedKey) {
+			return status.Error(codes.Unavailable, "a transaction kept its locks")
+		}
+		message.NamesLockedKeys = false
+		return visit(message)
+	})
+}
+
+func TestBackupNamesRangeWhoseOldNodeHasLockedKeys(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		cluster, directory := newFakeCluster("\x40", "t"), t.TempDir()
+		source, locked := newFilledSource(t, cluster), keys.Range{Start: []byte("\x40"), End: []byte("t")}
+		cluster.putValue("seat", "free")
+		cluster.putValue("zone", "1")
+		if source.Source = (oldNodeSource{cluster, []byte("seat")}); isPartial {
+			source.earlier = nil
+		}
+		manifest, err := Create(t.Context(), source, directory, CreateOptions{PerShard: true}, new(Progress))
+		require.NoError(t, err)
+		require.Equal(t, formatVersionWithLockedKeys, manifest.FormatVersion)
+		require.Equal(t, []int{1, 1}, []int{manifest.Pieces[1].RecordCount, manifest.Pieces[2].RecordCount})
+		opened, err := openBackup(t.Context(), directory, keys.GetPartitionRange([]byte("zone")))
+		require.NoError(t, err)
+		require.Equal(t, keys.RangeSet{locked}, opened.Manifest.ListLockedRangesIn(keys.Range{}))
+		_, err = openBackup(t.Context(), directory, keys.GetPartitionRange([]byte("seat")))
+		require.Equal(t, isPartial, errors.Is(err, ErrPartial))
 	}
-	_, err := Create(t.Context(), source, directory, CreateOptions{PerShard: true}, new(Progress))
+}
+
+func TestPartialBackupByOldCommandMayHaveLockedKeysInEachPiece(t *testing.T) {
+	source := newFilledSource(t, newFakeCluster("\x40"))
+	source.earlier = nil
+	manifest, err := Create(t.Context(), source, t.TempDir(), CreateOptions{PerShard: true}, new(Progress))
 	require.NoError(t, err)
-	if _, err = openBackup(t.Context(), directory, keys.GetPartitionRange(key)); err != nil {
-		require.ErrorIs(t, err, ErrPartial)
-	}
-	knownbugs.ExpectFailure(t, "LOSS-105", err == nil, fmt.Sprintf("opening the backup for the key %q, which may be locked, ended with: %v", key, err))
+	require.Equal(t, formatVersionWithGaps, manifest.FormatVersion)
+	require.Empty(t, manifest.ListLockedRangesIn(keys.Range{}))
+
+	manifest.HasCheckedLocks = false
+	seat := keys.GetPartitionRange([]byte("seat"))
+	require.Equal(t, manifest.SHA256, manifest.computeDigest())
+	require.Equal(t, keys.RangeSet{seat}, manifest.ListLockedRangesIn(keys.GetPartitionRange([]byte("\x01")), seat))
+	require.NoError(t, manifest.checkCovers(seat))
 }

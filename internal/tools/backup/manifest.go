@@ -23,7 +23,7 @@ const (
 	formatVersionWithoutResults = 1
 	// formatVersionWithGaps keeps a release that knows no missing piece from calling the backup corrupt.
 	formatVersionWithGaps = 3
-	// formatVersionWithLockedKeys does the same for Piece.LockedKeys.
+	// formatVersionWithLockedKeys does the same for Piece.LockedKeys and Piece.HasUnnamedLockedKeys.
 	formatVersionWithLockedKeys = 4
 	manifestName                = "manifest.json"
 )
@@ -43,9 +43,11 @@ type Manifest struct {
 	// HasCheckedResults marks a per-shard backup whose format version tells whether idempotency results are missing.
 	// 729ebc2 wrote version 2 regardless. The digest omits this field, so that release still verifies the manifest.
 	HasCheckedResults bool `json:"results_checked,omitempty"`
+	// HasCheckedLocks marks a backup with formatVersionWithGaps that has no locked key. v0.5.0 wrote that version regardless. The digest omits it too.
+	HasCheckedLocks bool `json:"locks_checked,omitempty"`
 	// Pieces tile the key space, in order.
 	Pieces []Piece `json:"pieces"`
-	// SHA256 is the digest of the manifest's compact JSON with this field empty, and without ClusterID and HasCheckedResults.
+	// SHA256 is the digest of the manifest's compact JSON with this field empty, and without ClusterID, HasCheckedResults and HasCheckedLocks.
 	SHA256 string `json:"sha256"`
 }
 
@@ -60,7 +62,7 @@ func (m Manifest) HasAllIdempotencyResults() bool {
 }
 
 func (m Manifest) computeDigest() string {
-	m.SHA256, m.ClusterID, m.HasCheckedResults = "", "", false
+	m.SHA256, m.ClusterID, m.HasCheckedResults, m.HasCheckedLocks = "", "", false, false
 	encoded, _ := json.Marshal(m) // Fails only on a year past 9999, and then the digest differs.
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:])

@@ -73,6 +73,21 @@ func (m Manifest) ListLockedKeysIn(ranges ...keys.Range) [][]byte {
 	})
 }
 
+// mayHaveUnnamedLockedKeys also covers each piece of a partial backup by the command of v0.5.0, which recorded no locked keys.
+func (m Manifest) mayHaveUnnamedLockedKeys(piece Piece) bool {
+	return piece.HasUnnamedLockedKeys || m.FormatVersion == formatVersionWithGaps && !m.HasCheckedLocks && !piece.IsMissing
+}
+
+// ListLockedRangesIn returns the parts of ranges in which any key may be a locked key that ListLockedKeys lacks.
+func (m Manifest) ListLockedRangesIn(ranges ...keys.Range) (locked keys.RangeSet) {
+	for _, piece := range m.Pieces {
+		if m.mayHaveUnnamedLockedKeys(piece) {
+			locked = append(locked, keys.NewRangeSet(ranges).Intersect(piece.GetRange())...)
+		}
+	}
+	return locked
+}
+
 // checkCovers refuses a partial backup that lacks any key of ranges, or may lack a write of one.
 func (m Manifest) checkCovers(ranges ...keys.Range) error {
 	missing := slices.DeleteFunc(m.ListMissingRanges(), func(span keys.Range) bool { return !slices.ContainsFunc(ranges, span.Overlaps) })
@@ -80,8 +95,15 @@ func (m Manifest) checkCovers(ranges ...keys.Range) error {
 		return fmt.Errorf("%w: it lacks keys %v", ErrPartial, missing)
 	}
 	// The lost shards of a backup without missing ranges were declared lost for good, so nothing can decide its locked keys.
-	if locked := m.ListLockedKeysIn(ranges...); len(locked) > 0 && len(m.ListMissingRanges()) > 0 {
+	// A partial backup by the command of v0.5.0 stays as usable as it was, since none of its pieces is known to have had a lock.
+	if len(m.ListMissingRanges()) == 0 || m.FormatVersion < formatVersionWithLockedKeys {
+		return nil
+	}
+	if locked := m.ListLockedKeysIn(ranges...); len(locked) > 0 {
 		return fmt.Errorf("%w: %d locked keys may lack an acknowledged write, such as %.100q", ErrPartial, len(locked), locked[0])
+	}
+	if locked := m.ListLockedRangesIn(ranges...); len(locked) > 0 {
+		return fmt.Errorf("%w: keys %v may lack acknowledged writes, because their node could not name its locked keys", ErrPartial, locked)
 	}
 	return nil
 }

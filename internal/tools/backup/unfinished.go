@@ -253,10 +253,10 @@ func (b *unfinishedBackup) finish(ctx context.Context) (*Manifest, error) {
 		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
 		ClusterID: b.header.ClusterID, HasCheckedResults: b.header.HasCheckedResults && b.header.Capture == nil,
 	}
-	if len(manifest.ListLockedKeys()) > 0 {
+	if len(manifest.ListLockedKeys())+len(manifest.ListLockedRangesIn(keys.Range{})) > 0 {
 		manifest.FormatVersion = formatVersionWithLockedKeys
 	} else if len(manifest.ListMissingRanges()) > 0 {
-		manifest.FormatVersion = formatVersionWithGaps
+		manifest.FormatVersion, manifest.HasCheckedLocks = formatVersionWithGaps, true
 	}
 	for index := range manifest.Pieces {
 		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults && manifest.FormatVersion < formatVersionWithGaps {

@@ -57,14 +57,14 @@ func (o *globalOptions) exportFromBackup(command *cobra.Command, location string
 	if err != nil {
 		return err
 	}
-	var lockedKeys [][]byte
+	var locks lockSummary
 	summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
 		source, err := openBackup(command, location, readOptions, keys.RangeSet{span}, progress)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		lockedKeys = source.Manifest.ListLockedKeysIn(span)
+		locks = newLockSummary(source.Manifest, span)
 		if err := source.VerifyPieces(command.Context(), progress); err != nil {
 			return err
 		} else if path == "-" {
@@ -75,7 +75,7 @@ func (o *globalOptions) exportFromBackup(command *cobra.Command, location string
 	if err != nil {
 		return err
 	}
-	if summary.LockedKeys = lockedKeys; path == "-" {
+	if summary.lockSummary = locks; path == "-" {
 		summary.printMissingRanges(command.ErrOrStderr())
 		return nil
 	}

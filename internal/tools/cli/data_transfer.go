@@ -30,9 +30,23 @@ type transferSummary struct {
 	Seconds     float64 `json:"seconds"`
 	// MissingRanges are those that a partial backup or export lacks.
 	MissingRanges []missingRange `json:"missing_ranges,omitempty"`
-	// LockedKeys are in a backup, but may lack the write of a transaction whose home did not serve.
+	lockSummary
+	verb string
+}
+
+// lockSummary names what is in a backup, but may lack the write of a transaction whose home did not serve.
+type lockSummary struct {
 	LockedKeys [][]byte `json:"locked_keys_base64,omitempty"`
-	verb       string
+	// LockedRanges may have more such keys.
+	LockedRanges []missingRange `json:"locked_ranges,omitempty"`
+}
+
+func newLockSummary(manifest *backup.Manifest, ranges ...keys.Range) lockSummary {
+	summary := lockSummary{LockedKeys: manifest.ListLockedKeysIn(ranges...)}
+	for _, span := range manifest.ListLockedRangesIn(ranges...) {
+		summary.LockedRanges = append(summary.LockedRanges, missingRange(span))
+	}
+	return summary
 }
 
 type missingRange struct {
@@ -48,7 +62,7 @@ func (s transferSummary) addMissingRanges(ranges []keys.Range) transferSummary {
 }
 
 func (s transferSummary) addOmissions(manifest *backup.Manifest) transferSummary {
-	s.LockedKeys = manifest.ListLockedKeys()
+	s.lockSummary = newLockSummary(manifest, keys.Range{})
 	return s.addMissingRanges(manifest.ListMissingRanges())
 }
 
@@ -75,7 +89,7 @@ func runTransfer(command *cobra.Command, verb string, transfer func(*backup.Prog
 	var progress backup.Progress
 	startedAt := time.Now()
 	summarize := func() transferSummary {
-		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), nil, nil, verb}
+		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), nil, lockSummary{}, verb}
 	}
 	result := make(chan error, 1)
 	go func() { result <- transfer(&progress) }()
@@ -125,5 +139,8 @@ func (s transferSummary) printMissingRanges(output io.Writer) {
 	}
 	for _, key := range s.LockedKeys {
 		fmt.Fprintf(output, "locked: key %q may lack an acknowledged write\n", key)
+	}
+	for _, span := range s.LockedRanges {
+		fmt.Fprintf(output, "locked: keys %v may lack acknowledged writes\n", keys.Range(span))
 	}
 }

@@ -62,14 +62,14 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 		return classifyTransferError(err)
 	}
 	defer replacement.Close()
-	var lockedKeys [][]byte
+	var locks lockSummary
 	if _, err := runTransfer(command, "verified", func(progress *backup.Progress) error {
 		source, err := openBackup(command, location, read, options.Ranges, progress)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		lockedKeys = source.Manifest.ListLockedKeysIn(options.Ranges...)
+		locks = newLockSummary(source.Manifest, options.Ranges...)
 		return replacement.ReadBackup(ctx, source, store.ClusterID(), progress)
 	}); err != nil {
 		return err
@@ -78,6 +78,6 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 	if err != nil {
 		return err
 	}
-	summary.LockedKeys = lockedKeys
+	summary.lockSummary = locks
 	return o.printSummary(command, summary)
 }
