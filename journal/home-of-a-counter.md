@@ -34,7 +34,7 @@ Only the last was built.
 - **The home is chosen for each attempt,** by the coordinator. It counts the recent uses of the bounded increments' keys, and of the keys written in the first partition, and takes the most frequent. So the limit of an account beside a counter of general admission works in either order, and so does a hot key as the first operation. No result depends on the choice.
 - **The first partition's prepare takes a result lock** on the write ID and the idempotency key. Any other write that could store a result under them waits, as for a key. If a result exists, the coordinator sends a failed commit there, which replays it; a replay therefore never locks the counter.
 - **The decision holds the counters and records,** so whoever releases the first partition can store them. A backup and an archive's replay add the rows of committed, unreleased result locks, as they add records.
-- **The home's commit has a write ID derived from the caller's.** A gateway can then repeat it through a failover, and the caller's deadline still settles an unknown write. The caller's own ID would collide when both partitions share a shard.
+- **The home's commit has a write ID derived from the caller's.** A gateway can then repeat it through a failover, and the caller's deadline still settles an unknown write. The caller's own ID would collide when both partitions share a shard. Attempts shared that ID, which tore transactions, so [it is now the coordinator's](bug-loss-114-attempts-share-write-id.md).
 - **A conflict is still logged in the first partition,** since only there is it final for all attempts. If the home has an earlier operation, it is checked first.
 - Reservations remain only below cluster version 4, exactly as in v0.5.0.
 
@@ -82,7 +82,7 @@ Another model's review found four more, by reading:
 - **Two hot counters in different partitions cannot both be fast** (LOAD-57, open). One of them is locked. Exact values for both need one order for both, which is one log.
 - The first partition's keys are locked for two commits, where the counter was reserved before. A conflict of the counter takes three commits, not two.
 - A checkout with a write ID has a result in two retry tables. The records of its gets are logged in the decision too, also a value that the retry table shares.
-- The counter's shard has a session for each client and first shard. With the callers' deadlines of 100 s, the reviewer saw 53% of 3,000 one-off write IDs a second refused. The derived ID now ends with its attempt, after 10 s (`TestWriteIDOfHomeEndsWithItsAttempt`).
+- The counter's shard has a session for each client and first shard. With the callers' deadlines of 100 s, the reviewer saw 53% of 3,000 one-off write IDs a second refused. It now has one for each coordinator (`TestHomeKeepsOneResultOfManyCallers`).
 - A recovered home may have lost a commit that other partitions have applied. At first it therefore rejected every checkout with an idempotency key for 10 minutes, as the reviewer showed. It now marks the abort of each attempt from before its recovery, and the first partition rejects only that key (`TestRecoveredHomeRejectsOnlyKeysOfUnfinishedAttempts`). That included attempts of the next 10 s, until each [named its home's recovery epoch](bug-hang-94-recovered-home-rejects-new-keys.md).
 - While the first partition's shard is down, the decisions that were in flight keep their records. If those fill half of the home's table, it refuses checkouts that read over 1 KiB.
 - One node's reply to a capture holds about 1 MiB of results. Beyond that, the restored cluster rejects the retry of such a checkout as `REASON_RESULTS_MISSING`.

@@ -112,8 +112,7 @@ func (a *attempt) receivePrepared(index int, response *pb.Response) {
 		} else {
 			a.prepared[index].Records = a.retainRecords(response.Records...)
 		}
-	case response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID ||
-		response.TxnState == pb.TxnState_TXN_STATE_RESULT_REFUSED: // The commit of any failure then gets the stored result.
+	case isFinalFailure(response) || response.TxnState == pb.TxnState_TXN_STATE_RESULT_REFUSED: // The commit of any failure then gets the stored result.
 		a.recordFailure(index, response)
 	case response.TxnState == pb.TxnState_TXN_STATE_ABORTED && a.failed == nil:
 		a.restartTransaction(response)
@@ -162,6 +161,11 @@ func (a *attempt) advanceStage() {
 		phase := a.mergeResults(a.prepared)
 		a.sendCommit(a.homeIndex, phase, func(response *pb.Response) { a.receiveCommitted(phase.Participants, response) })
 	}
+}
+
+// isFinalFailure is true of a part's failure that ends its transaction. Only the first partition's log can make that hold for all attempts.
+func isFinalFailure(response *pb.Response) bool {
+	return response.Outcome == pb.Outcome_OUTCOME_CONFLICT || response.Failure.GetReason() == pb.Failure_REASON_INVALID
 }
 
 func isLocked(response *pb.Response) bool { return response.GetFailure().IsLocked() }
@@ -229,12 +233,18 @@ func (a *attempt) sendCommit(partIndex int, phase *pb.TxnPhase, receive func(*pb
 	phase.Kind = pb.TxnPhase_KIND_COMMIT
 	phase.Fingerprint, phase.NormalizedFingerprint = a.getFingerprints()
 	request := &pb.Request{Txn: a.newPhase(partIndex, phase)}
-	if partIndex != firstIndex {
-		request.Txn.WriteId = newHomeWriteID(a.txn.WriteId, a.descriptor)
-	} else if request.Generation = a.generation; !a.txn.IsReadOnly() {
-		request.Txn.WriteId, request.Txn.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
+	finish := func() {}
+	if partIndex == firstIndex {
+		if request.Generation = a.generation; !a.txn.IsReadOnly() {
+			request.Txn.WriteId, request.Txn.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
+		}
+	} else if a.txn.WriteId != nil {
+		request.Txn.WriteId, finish = a.sender.homeSessions.beginCommit(a.txn.WriteId, a.descriptor, a.sender.FindShard(a.descriptor.Home))
 	}
-	a.sendPhase(request, receive)
+	a.sendPhase(request, func(response *pb.Response) {
+		finish()
+		receive(response)
+	})
 }
 
 // getFingerprints returns nil twice without an idempotency key.
@@ -254,6 +264,8 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 	switch {
 	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED && isApplied(response):
 		a.commitParts(participants, response.GetCommit())
+	case response.TxnState == pb.TxnState_TXN_STATE_COMMITTED: // No answer may abort a participant of a committed attempt.
+		a.releaseOnceDecided(participants)
 	case a.mayCommitAfterRefusal(response):
 		a.setInDoubt()
 		a.releaseOnceDecided(participants)
@@ -265,7 +277,7 @@ func (a *attempt) receiveCommitted(participants []*pb.TxnParticipant, response *
 		}
 		a.restartTransaction(response)
 		return
-	case a.homeIndex != firstIndex && response.Outcome == pb.Outcome_OUTCOME_CONFLICT:
+	case a.homeIndex != firstIndex && response.Outcome != pb.Outcome_OUTCOME_UNKNOWN && isFinalFailure(response):
 		a.abortParts()
 		a.recordFailure(a.homeIndex, response)
 		a.logFailure()

@@ -78,18 +78,3 @@ func TestRetryReturnsLargeConflictOfAnyPartition(t *testing.T) {
 		}
 	}
 }
-
-// A hot counter's shard would otherwise keep a session for every caller, for as long as the longest deadline.
-func TestWriteIDOfHomeEndsWithItsAttempt(t *testing.T) {
-	n, txn := newTestNode(t), newBoundedIncrements("order", "tickets")
-	txn.Mutations[0].Max, txn.WriteId = nil, &pb.WriteID{ClientLow: 1, Sequence: 1, DeadlineMicros: int64(n.scheduler.Now().Add(time.Minute))}
-	var commit *pb.TxnRequest
-	n.service.Coordinator.sender.Execute = func(requests []*pb.Request, responder Responder) {
-		if requests[0].Txn.GetPhase().HasParticipantResult() {
-			commit = requests[0].Txn
-		}
-		n.executeRequests(requests, responder)
-	}
-	require.True(t, isApplied(n.runTxn(txn)))
-	require.Equal(t, commit.Phase.Attempt.DeadlineMicros, commit.WriteId.DeadlineMicros)
-}

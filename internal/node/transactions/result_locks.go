@@ -6,19 +6,6 @@ import (
 
 // These are an attempt's additional steps if its home is not its first partition; see kv/result_locks.go.
 
-// homeClientMask derives the client ID of a home's commit. The caller's own could meet its result in the same shard.
-const homeClientMask = 0x686f6d652d636f6d
-
-// newHomeWriteID makes a commit repeatable, and gives it the caller's deadline. It returns nil if id is nil.
-// The home refuses the commit after the attempt's deadline anyway, so it need not keep the result for longer.
-func newHomeWriteID(id *pb.WriteID, attempt *pb.TxnAttempt) *pb.WriteID {
-	derived := id.CloneVT()
-	if derived != nil {
-		derived.ClientLow, derived.DeadlineMicros = id.ClientLow^homeClientMask, min(id.DeadlineMicros, attempt.DeadlineMicros)
-	}
-	return derived
-}
-
 // newResultLock returns nil if the transaction stores no result.
 func (a *attempt) newResultLock() *pb.TxnResultLock {
 	if a.txn.WriteId == nil && len(a.txn.IdempotencyKey) == 0 {

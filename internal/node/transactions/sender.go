@@ -13,11 +13,12 @@ type sender struct {
 	Options
 	counters *Counters
 	queue    *env.Queue
-	// windows, isSilentHome, lateCommits and keyUses are zero unless the sender is a coordinator's.
+	// windows, isSilentHome, lateCommits, keyUses and homeSessions are zero unless the sender is a coordinator's.
 	windows      *windowTable
 	isSilentHome map[ids.ShardID]bool
 	lateCommits  lateCommits
 	keyUses      keyUseTable
+	homeSessions homeSessions
 	requests     []*pb.Request
 	handlers     []responseHandler
 }

@@ -29,6 +29,8 @@ type testNode struct {
 	lastIndex ids.Index
 	// stalledCount counts the requests for the key "stalled", which get no response.
 	stalledCount int
+	// estimateOffset is how far the shard's estimate of the time is ahead of its log time.
+	estimateOffset time.Duration
 }
 
 type emptySource struct{ kv.FetchSource }
@@ -67,7 +69,8 @@ func (n *testNode) executeRequests(requests []*pb.Request, responder Responder) 
 		_, _, err := kv.Fetch(emptySource{}, kv.CachedVersions{}, writes)
 		require.NoError(n.t, err)
 		n.lastIndex++
-		n.evaluator.BeginEntry(n.lastIndex, kv.TimeBounds{Earliest: n.scheduler.Now(), Latest: n.scheduler.Now()})
+		estimate := n.scheduler.Now().Add(n.estimateOffset)
+		n.evaluator.BeginEntry(n.lastIndex, kv.TimeBounds{Earliest: n.scheduler.Now(), Estimate: estimate, Latest: estimate})
 		require.NoError(n.t, n.evaluator.Evaluate(&writes[0], response))
 		entry, err := kv.DecodeEntry(n.evaluator.FinishEntry(nil))
 		require.NoError(n.t, err)

@@ -107,28 +107,35 @@ func (e *Evaluator) storeLockedResult(release *pb.Request, intent *statepb.TxnIn
 		row.version = e.assignVersion()
 		e.putIdempotencyRow(key, row)
 	}
-	if id := intent.ResultLock.GetWriteId(); id != nil {
-		write := &Write{PreparedWrite: &PreparedWrite{id: newWriteID(id), request: release}}
-		write.readRow = newReadRow(intent.Locks[0].Key, &write.id)
-		switch _, isAcknowledged := e.retries.find(&write.id); {
-		case write.id.deadline < e.entry.LogTime:
-		case isAcknowledged: // The session's watermark must refuse the write's delayed attempts until its deadline.
-			deadline := storedResult{deadline: write.id.deadline}
-			e.retries.add(write.id.client, 0, deadline)
-			e.entry.addResult(write.id.client, 0, deadline)
-		default:
-			e.storeRetryResult(write, newCommittedResponse(commit))
-		}
+	e.storeLockedRetryResult(release, intent, newCommittedResponse(commit))
+}
+
+func (e *Evaluator) storeLockedRetryResult(release *pb.Request, intent *statepb.TxnIntent, response *pb.Response) {
+	id := intent.ResultLock.GetWriteId()
+	if id == nil {
+		return
+	}
+	write := &Write{PreparedWrite: &PreparedWrite{id: newWriteID(id), request: release}}
+	write.readRow = newReadRow(intent.Locks[0].Key, &write.id)
+	switch _, isAcknowledged := e.retries.find(&write.id); {
+	case write.id.deadline < e.entry.LogTime:
+	case isAcknowledged: // The session's watermark must refuse the write's delayed attempts until its deadline.
+		deadline := storedResult{deadline: write.id.deadline}
+		e.retries.add(write.id.client, 0, deadline)
+		e.entry.addResult(write.id.client, 0, deadline)
+	default:
+		e.storeRetryResult(write, response)
 	}
 }
 
-// storeLostResult keeps a retry from applying twice in the partitions that were released before the home was lost.
+// storeLostResult keeps a retry from applying twice in the partitions that were released before the home was lost. It may choose another home.
 func (e *Evaluator) storeLostResult(release *Write, intent *statepb.TxnIntent) {
 	if lock := intent.ResultLock; len(lock.GetIdempotencyKey()) > 0 {
 		e.putIdempotencyRow(getIdempotencyRowKey(intent.Locks[0].Key, lock.IdempotencyKey), record{
 			version: e.assignVersion(), expiry: e.getTTLBase(release).Add(pb.IdempotencyWindow), value: missingResult.appendTo(slices.Clip(lock.Fingerprint)),
 		})
 	}
+	e.storeLockedRetryResult(release.request, intent, &pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: lostCommit})
 }
 
 // CommitResults makes ScanIdempotencyResults include the results that the intents of table lock, if commits has their attempts.

@@ -112,6 +112,20 @@ func TestRecoveredHomeRejectsKeyOnlyIfAttemptNamesEarlierEpoch(t *testing.T) {
 	}
 }
 
+// The retry can choose another home, which knows nothing of the recovery.
+func TestWriteIDIsNotRepeatedAfterCommitThatMayBeLost(t *testing.T) {
+	s := newTestShard(t)
+	lock := &pb.TxnResultLock{WriteId: s.newWriteID(1, false)}
+	attempt, prepared := s.prepareWithResultLock(lock)
+	s.executeRequest(&pb.Request{Resolution: pb.NewRelease(attempt, prepared.Participant, pb.TxnCommit{MayBeLost: true})})
+	s.changeLeader()
+	_, repeated := s.prepareWithResultLock(lock)
+	require.Equal(t, pb.TxnState_TXN_STATE_RESULT_REFUSED, repeated.TxnState)
+	retry := newIncrement("order", 1)
+	retry.WriteId = s.newWriteID(1, true)
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, s.execute(retry).Outcome)
+}
+
 // Other partitions may have the writes of an attempt whose commit the recovery has lost.
 func TestRecoveredHomeRejectsOnlyKeysOfUnfinishedAttempts(t *testing.T) {
 	first, home := newTestShard(t), newTestShard(t)
