@@ -94,6 +94,9 @@ func (s *step) run(ctx context.Context) (err error) {
 			err = s.pollGaps(ctx)
 		}
 	}
+	// A leader without a segment of its own takes no base, and checks no file. On an idle shard, a follower that has
+	// taken over would upload each position entry first, unless the leader's steps are more frequent than its own.
+	s.isWaiting = s.isWaiting || s.IsLeader && err == nil && !s.isCurrent
 	if err == nil || errors.Is(err, errLogChanged) || errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return nil // The next step sees the new log.
 	}

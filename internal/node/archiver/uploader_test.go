@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/archive"
 )
 
@@ -29,6 +30,34 @@ func TestFollowerLetsLeaderUploadFirst(t *testing.T) {
 			test.archive, test.maxSegmentBytes = &archive.Archive{Store: store}, maxSegmentBytes
 			require.NoError(t, test.run(t.Context()))
 			require.Equal(t, test.isUploaded, len(store.ListObjects("log/")) > 0, name)
+		})
+	}
+}
+
+// On an idle shard, a follower that has taken over uploads each position entry before the leader's next regular step.
+func TestLeaderOfIdleShardTakesUploadsBackFromFollower(t *testing.T) {
+	for phase := TickInterval; phase <= uploadInterval; phase += TickInterval {
+		synctest.Test(t, func(t *testing.T) {
+			original, store := startArchivedNode(t)
+			leader, follower := original.cloneNode(t, store), uploader{filledIndex: ids.Index(original.position.Index)}
+			leader.baseIntervalSeconds = 10
+			files := &archive.Archive{Store: store, ClusterID: testClusterID}
+			runFollowerStep := func() (hasUploaded bool) {
+				next := &step{uploader: follower, archive: files, now: leader.Runtime.Elapsed() + time.Minute, maxSegmentBytes: maxSegmentBytes}
+				next.Log = Log{Shard: &pb.Shard{Id: testShard}, Position: leader.position, Through: ids.Index(leader.getLastIndex()), Entries: leader.log}
+				require.NoError(t, next.run(t.Context()))
+				follower = next.uploader
+				return next.uploadedBytes > 0
+			}
+			require.True(t, runFollowerStep())
+			leader.runFor(phase)
+			start := leader.Runtime.Now()
+			for index := range 15 {
+				require.False(t, runFollowerStep() && index > 5, "the follower still uploads, with phase %v", phase)
+				leader.runFor(uploadInterval)
+			}
+			require.Greater(t, leader.position.BaseTimeMicros, int64(start))
+			require.True(t, leader.session.shards[testShard].isLineageComplete())
 		})
 	}
 }
