@@ -8,6 +8,15 @@ A model tester suspected it by reading. A model reproduced and fixed it.
 
 **Test.** `TestRepeatOfImportKilledInItsCleanupLeavesNoEpochMark` failed without it. It uses the fake cluster; the case was not run on real processes.
 
-**What remains.** A mark whose shard is down during the cleanup stays. If that import's keys are then recovered, the refusal is the same, and names its remedy.
+**A second form.** A mark whose shard was down during the cleanup stayed, although the import succeeded. If its keys were then recovered, the refusal was the same.
 
-`TestKnownBugEpochMarkOfUnservedShardRefusesLaterImport` shows that. Keeping the cleanup mark until every epoch mark is gone was rejected: the next import of that input would count as a repeat, and write nothing.
+A model fixed that: an import succeeds only once its marks are gone. Otherwise it keeps the cleanup mark and fails, as it would have if that shard had stopped a moment earlier. Its repeat writes nothing, and deletes the epoch marks.
+
+| Option | Result |
+|---|---|
+| Succeed, but keep the cleanup mark | Not built. The next import of that input would count as a repeat, and write nothing |
+| Succeed, and leave a mark that says so | Not built. A later import must delete it, and a recovery that loses that deletion would make an unfinished import look finished |
+
+**Test.** `TestImportIsUnfinishedUntilItsEpochMarksAreDeleted` replaces the expected failure, and failed without it.
+
+**Cost.** An outage or an overload during the cleanup is no longer cut off after 10 s and ignored. It delays or fails the import like one during its loads.

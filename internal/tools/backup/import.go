@@ -174,7 +174,10 @@ func (r *importRun) deleteImport(ctx context.Context, checkpoint *checkpointFile
 		err = deleteMark(ctx, r.store, r.root)
 	}
 	if err == nil {
-		deleteDescendants(cleanupContext, r.store, r.childMarks)
+		// After a recovery, a remaining epoch mark stands for an unfinished import. So the cleanup mark stays, and the repeat deletes them.
+		if err := deleteEachMark(cleanupContext, r.store, r.childMarks); err != nil {
+			return fmt.Errorf("every key is handled, but the import is unfinished until a repeat deletes its marks: %w", err)
+		}
 		err = deleteMark(cleanupContext, r.store, cleanupMark.markName)
 	}
 	if _, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown && checkpoint.file == nil {

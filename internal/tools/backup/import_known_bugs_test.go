@@ -52,30 +52,3 @@ func TestKnownBugRepeatOfImportKilledAtItsEndUndoesDelete(t *testing.T) {
 	knownbugs.ExpectFailure(t, "LOSS-71", isRewritten,
 		fmt.Sprintf("after the repeat, the deleted key has the value %q, and %d keys are reported as missing", value, omissions.MissingCount))
 }
-
-// cleanupOutageStore rejects the deletion of the marks at unservedStart and later keys.
-type cleanupOutageStore struct {
-	*fakeCluster
-	unservedStart string
-}
-
-func (s cleanupOutageStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
-	if mark := request.Load.GetMark(); mark.GetAction() == pb.LoadMarkRequest_ACTION_DELETE && string(mark.Start) >= s.unservedStart {
-		done(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: client.ReasonUnavailable}})
-		return
-	}
-	s.fakeCluster.Submit(request, timeout, done)
-}
-
-func TestKnownBugEpochMarkOfUnservedShardRefusesLaterImport(t *testing.T) {
-	store, input := newRecoverableStore("m"), formatLine("hold", "cart")+formatLine("seat", "free")
-	_, err := importText(t.Context(), cleanupOutageStore{store.fakeCluster, "m"}, input, ImportOptions{})
-	require.NoError(t, err)
-
-	store.epochs[""]++
-	_, err = importText(t.Context(), store, input, ImportOptions{})
-	if err != nil {
-		require.ErrorIs(t, err, ErrShardRecovered)
-	}
-	knownbugs.ExpectFailure(t, "TOOL-43", err != nil, fmt.Sprint("a new import after the recovery ended with: ", err))
-}

@@ -25,7 +25,7 @@ import (
 
 const (
 	markIDBytes = 16
-	// markDeletionTimeout bounds the cleanup of a finished import. A failure leaves small hidden rows.
+	// markDeletionTimeout bounds the cleanup of a finished restore. A failure leaves small hidden rows.
 	markDeletionTimeout = 10 * time.Second
 	parallelMarkCount   = 256
 )
@@ -75,7 +75,7 @@ func deleteMark(ctx context.Context, store Store, name markName) error {
 	return nil
 }
 
-// deleteDescendants requires that the root of their import, or the marker of their restore, is gone.
+// deleteDescendants requires that the marker of their restore is gone.
 func deleteDescendants(ctx context.Context, store Store, descendants []markName) {
 	ctx, cancel := context.WithTimeout(ctx, markDeletionTimeout)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -249,4 +250,37 @@ func TestRepeatOfImportKilledInItsCleanupLeavesNoEpochMark(t *testing.T) {
 	_, err = importText(t.Context(), store, input, ImportOptions{})
 	require.NoError(t, err)
 	require.Len(t, store.records, 2)
+}
+
+// cleanupOutageStore rejects the deletion of the marks at unservedStart and later keys.
+type cleanupOutageStore struct {
+	*fakeCluster
+	unservedStart string
+}
+
+func (s cleanupOutageStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	if mark := request.Load.GetMark(); mark.GetAction() == pb.LoadMarkRequest_ACTION_DELETE && string(mark.Start) >= s.unservedStart {
+		done(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: client.ReasonUnavailable}})
+		return
+	}
+	s.fakeCluster.Submit(request, timeout, done)
+}
+
+func TestImportIsUnfinishedUntilItsEpochMarksAreDeleted(t *testing.T) {
+	for _, options := range []ImportOptions{{}, {CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}} {
+		store, input := newRecoverableStore("m"), formatLine("hold", "cart")+formatLine("seat", "free")
+		_, err := importText(t.Context(), cleanupOutageStore{store.fakeCluster, "m"}, input, options)
+		require.ErrorContains(t, err, "unfinished")
+
+		store.putValue("seat", "sold")
+		omissions, err := importText(t.Context(), store, input, options)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, omissions.ConflictCount)
+
+		store.epochs[""]++
+		store.deleteKey("hold")
+		_, err = importText(t.Context(), store, input, options)
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"hold": "cart", "seat": "sold"}, store.getValues())
+	}
 }
