@@ -341,26 +341,41 @@ func TestPrefixRestoreNamesOtherParticipantsOfOutsideHome(t *testing.T) {
 	require.ErrorContains(t, err, `"order/1"`)
 }
 
-func TestKnownBugPrefixRestoreRefusesForFirstPartitionThatWasOnlyRead(t *testing.T) {
-	t.Parallel()
+// countRefusedSeatRestores restores seat/ from an archive and from a backup, after a transaction with ops that begins with account/1.
+func countRefusedSeatRestores(t *testing.T, ops ...client.Op) (refusalCount int) {
 	cluster, archive := startCluster(t, 1, "p"), filepath.Join(t.TempDir(), "archive")
 	store := connect(t, cluster.Endpoints()...)
 	harness.RunOn(t, cluster, "archive", "start", archive).RequireSuccess(t)
 	directory := createBackup(t, cluster)
 	asOf := time.Now().Add(time.Second)
 	time.Sleep(time.Until(asOf) + time.Second)
-	_, err := store.Txn(t.Context(), []client.Op{client.OpGet("account/1"), client.OpIncrement("seat/sold", 1, client.WithMax(10))})
+	_, err := store.Txn(t.Context(), ops)
 	require.NoError(t, err)
 	source := []string{archive, "--as-of", asOf.Format(time.RFC3339Nano)}
 	require.Eventually(t, func() bool {
 		return harness.Run(t, append([]string{"restore", "--verify-only"}, source...)...).ExitCode == 0
 	}, time.Minute, 100*time.Millisecond)
-	refusalCount := 0
 	for _, source := range [][]string{source, {directory}} {
 		if result := harness.RunOn(t, cluster, append([]string{"restore", "--replace", "--prefix", "seat/"}, source...)...); result.ExitCode != 0 {
 			result.RequireFailure(t, exitConflict, `"account/1"`)
 			refusalCount++
 		}
 	}
+	return refusalCount
+}
+
+func TestPrefixRestoreNeedsForceOnlyIfFirstPartitionOfCounterWasWritten(t *testing.T) {
+	t.Parallel()
+	for expectedCount, first := range map[int]client.Op{0: client.OpGet("account/1"), 2: client.OpPut("account/1", nil)} {
+		t.Run(fmt.Sprint(expectedCount, " refusals"), func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, expectedCount, countRefusedSeatRestores(t, first, client.OpIncrement("seat/sold", 1, client.WithMax(10))))
+		})
+	}
+}
+
+func TestKnownBugPrefixRestoreRefusesForFirstPartitionThatWasOnlyRead(t *testing.T) {
+	t.Parallel()
+	refusalCount := countRefusedSeatRestores(t, client.OpGet("account/1"), client.OpPut("seat/1", nil))
 	knownbugs.ExpectFailure(t, "TOOL-48", refusalCount > 0, fmt.Sprintf("%d of 2 restores of the only written partition were refused", refusalCount))
 }

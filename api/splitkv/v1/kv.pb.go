@@ -2172,7 +2172,9 @@ type TxnParticipant struct {
 	// A lock, or the result of an idempotency key, has a TTL that counts from the commit. Cluster version 4.
 	HasTtl bool `protobuf:"varint,3,opt,name=has_ttl,json=hasTtl,proto3" json:"has_ttl,omitempty"`
 	// The intent has a TxnResultLock. Cluster version 4.
-	StoresResult  bool `protobuf:"varint,5,opt,name=stores_result,json=storesResult,proto3" json:"stores_result,omitempty"`
+	StoresResult bool `protobuf:"varint,5,opt,name=stores_result,json=storesResult,proto3" json:"stores_result,omitempty"`
+	// With stores_result: the intent writes no record. Cluster version 4.
+	IsReadOnly    bool `protobuf:"varint,6,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2233,13 @@ func (x *TxnParticipant) GetHasTtl() bool {
 func (x *TxnParticipant) GetStoresResult() bool {
 	if x != nil {
 		return x.StoresResult
+	}
+	return false
+}
+
+func (x *TxnParticipant) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
 	}
 	return false
 }
@@ -5088,12 +5097,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\fR\vfingerprint\"U\n" +
 	"\tTxnResult\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x12R\bcounters\x12,\n" +
-	"\arecords\x18\x02 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\x89\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\xab\x01\n" +
 	"\x0eTxnParticipant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcounter_keys\x18\x02 \x03(\fR\vcounterKeys\x12\x17\n" +
 	"\ahas_ttl\x18\x03 \x01(\bR\x06hasTtl\x12#\n" +
-	"\rstores_result\x18\x05 \x01(\bR\fstoresResultJ\x04\b\x04\x10\x05\"e\n" +
+	"\rstores_result\x18\x05 \x01(\bR\fstoresResult\x12 \n" +
+	"\fis_read_only\x18\x06 \x01(\bR\n" +
+	"isReadOnlyJ\x04\b\x04\x10\x05\"e\n" +
 	"\rTxnCommitTime\x12&\n" +
 	"\x0fttl_base_micros\x18\x01 \x01(\x10R\rttlBaseMicros\x12,\n" +
 	"\x12hybrid_time_micros\x18\x02 \x01(\x10R\x10hybridTimeMicros\"|\n" +

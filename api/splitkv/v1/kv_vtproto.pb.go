@@ -606,6 +606,7 @@ func (m *TxnParticipant) CloneVT() *TxnParticipant {
 	r := new(TxnParticipant)
 	r.HasTtl = m.HasTtl
 	r.StoresResult = m.StoresResult
+	r.IsReadOnly = m.IsReadOnly
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2272,6 +2273,9 @@ func (this *TxnParticipant) EqualVT(that *TxnParticipant) bool {
 		return false
 	}
 	if this.StoresResult != that.StoresResult {
+		return false
+	}
+	if this.IsReadOnly != that.IsReadOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5033,6 +5037,16 @@ func (m *TxnParticipant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReadOnly {
+		i--
+		if m.IsReadOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StoresResult {
 		i--
@@ -8199,6 +8213,9 @@ func (m *TxnParticipant) SizeVT() (n int) {
 		n += 2
 	}
 	if m.StoresResult {
+		n += 2
+	}
+	if m.IsReadOnly {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -12948,6 +12965,26 @@ func (m *TxnParticipant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoresResult = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23265,6 +23302,26 @@ func (m *TxnParticipant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StoresResult = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,7 +51,9 @@ func DescribeHolder(intent *statepb.TxnIntent) *pb.LockHolder {
 	participant := &pb.TxnParticipant{
 		Key: intent.Locks[0].Key, StoresResult: intent.ResultLock != nil, HasTtl: len(intent.ResultLock.GetIdempotencyKey()) > 0,
 	}
+	participant.IsReadOnly = participant.StoresResult
 	for _, lock := range intent.Locks {
+		participant.IsReadOnly = participant.IsReadOnly && lock.Mode == statepb.TxnLock_MODE_SHARED
 		if lock.Mode == statepb.TxnLock_MODE_RESERVED {
 			participant.CounterKeys = append(participant.CounterKeys, lock.Key)
 		}

@@ -222,7 +222,7 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 		t.decisions.ReplaceOrInsert(decisionItem{change.Decision.Attempt.ID(), change.Decision})
 		t.stats.ByteCount += measureDecision(change.Decision)
 		for _, participant := range change.Decision.Participants {
-			if change.LinkVersion != 0 {
+			if change.LinkVersion != 0 && !participant.IsReadOnly {
 				t.addLink(change.Decision.Attempt.Home, participant.Key, change.LinkVersion)
 			}
 		}

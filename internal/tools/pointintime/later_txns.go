@@ -140,7 +140,7 @@ func (l *LaterTxns) addChange(change *statepb.TxnChange, entryTime ids.Timestamp
 
 func (l *LaterTxns) addParticipants(decision *statepb.TxnDecision) {
 	for _, participant := range decision.Participants {
-		if partition := keys.Partition(participant.Key); !l.ranges.Contains(partition) {
+		if partition := keys.Partition(participant.Key); !participant.IsReadOnly && !l.ranges.Contains(partition) {
 			l.OutsidePartitions[string(partition)] = true
 		}
 	}
