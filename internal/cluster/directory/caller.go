@@ -37,6 +37,9 @@ type pendingCall struct {
 
 // add gives call its ID, and waits for its answer.
 func (c *caller) add(call *directorypb.Call, timeout time.Duration, done func(*directorypb.Answer, error)) {
+	if needsCompleteView(call) {
+		timeout += liveTimeout // A new leader waits that long for a silent node.
+	}
 	c.lastID++
 	call.Id = c.lastID
 	*c.pending.getOrCreate(call.Id) = pendingCall{call: call, deadline: c.service.getElapsed() + timeout, done: done}
@@ -66,8 +69,8 @@ func (c *caller) tick() {
 			pending.done(nil, status.Errorf(codes.Unavailable, "the %s's leader did not answer; the request may still take effect", shard))
 			return false
 		}
-		// The gaps double, because a leader that is only slow answers every repeat.
-		if pending.tickCount++; bits.OnesCount(uint(pending.tickCount)) == 1 {
+		// The gaps double, because a leader that is only slow answers every repeat. One that lacks a complete view drops them.
+		if pending.tickCount++; bits.OnesCount(uint(pending.tickCount)) == 1 || needsCompleteView(pending.call) {
 			c.send(pending.call)
 		}
 		return true

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -53,4 +54,16 @@ func TestSplitThatNeverBeganEndsWithTheNextOne(t *testing.T) {
 	c.beginSplit(parent, false)
 	c.scheduler.RunFor(liveTimeout)
 	require.Equal(t, pb.Split_STATE_ABORTED, getSplit().State)
+}
+
+// A new leader waits liveTimeout for the report of a stopped node before it changes a node's state.
+func TestNodeStateChangesThroughElectionBesideStoppedNode(t *testing.T) {
+	for delay := time.Duration(0); delay <= liveTimeout; delay += tickInterval {
+		c := newTestCluster(t, clusterOptions{nodeCount: 5, shardCount: 1})
+		c.scheduler.RunFor(liveTimeout)
+		stopped := c.getSystemLeader()
+		c.kill(stopped)
+		c.scheduler.RunFor(delay)
+		require.NoError(t, c.setNodeState(stopped, pb.Node_STATE_DRAINING), "%v after the leader stopped", delay)
+	}
 }
