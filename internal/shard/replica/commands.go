@@ -57,9 +57,12 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 			l.transfer.start(ids.NodeID(action.TransferLeaderNodeId), finish)
 		case *peerpb.Command_ChecksumId:
 			l.submitControl(&statepb.Control{Command: &statepb.Control_ChecksumId{ChecksumId: action.ChecksumId}}, nil, func(applied bool) {
-				if applied {
+				switch {
+				case applied:
 					finish(nil)
-				} else {
+				case l.hasDroppedControls():
+					finish(errNotLeader)
+				default:
 					// A retry could log the ID twice, and replicas would answer for different indexes.
 					finish(status.Error(codes.Aborted, "leadership changed during the checksum; run it again"))
 				}

@@ -194,6 +194,10 @@ func (l *leader) submitControl(command *statepb.Control, change *raftpb.ConfChan
 	l.controls = append(l.controls, control{command, change, done})
 }
 
+// hasDroppedControls reports that the leader has closed before it proposed any pending control
+// entry, as during a transfer. Its successor can then run their commands for the first time.
+func (l *leader) hasDroppedControls() bool { return l.closed && !l.controlBusy }
+
 func (l *leader) proposeControl() {
 	if len(l.controls) == 0 || l.controlBusy || !l.canPropose() {
 		return

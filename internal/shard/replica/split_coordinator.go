@@ -159,6 +159,8 @@ func (c *splitCoordinator) logBegin(response *pb.SplitShardResponse, done func(*
 			done(response, nil)
 		case applied:
 			done(nil, status.Errorf(codes.FailedPrecondition, "shard %d changed while the split was starting", r.shardID))
+		case c.leader.hasDroppedControls():
+			done(nil, errNotLeader)
 		default:
 			done(nil, status.Errorf(codes.Aborted, "leadership changed; split %d may or may not have begun", begin.Id))
 		}
