@@ -32,7 +32,7 @@ func TestRetiredNodesOfPreviousReleaseFormNoMajority(t *testing.T) {
 		node.Start(previous)
 	}
 	result := runOn(retired[0], "put", "seat", "sold twice", "--command-timeout", "4s")
-	require.NotZero(t, result.ExitCode, "the retired nodes acknowledged a write")
+	require.NotZero(t, result.ExitCode, "the retired nodes acknowledged a write: %v; the survivor has %v", result, runOn(survivor, "get", "seat"))
 	require.Regexp(t, "rejected|unknown", result.Stderr)
 	require.Equal(t, "sold\n", runOn(survivor, "get", "seat").RequireSuccess(t))
 }

@@ -107,6 +107,8 @@ func NewContext(t testing.TB) context.Context {
 // test prints the end of each node's log.
 func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
+	// The first TempDir registers the removal of all later ones, which must follow the exit of nodes that write to them.
+	t.TempDir()
 	options.Binary = cmp.Or(options.Binary, GetBinary(t))
 	if options.OnExit == nil {
 		options.OnExit = func(index int, err error) { t.Errorf("node %d exited: %v", index, err) }

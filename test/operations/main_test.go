@@ -2,9 +2,11 @@
 package operations_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -57,6 +59,20 @@ func (c testCluster) run(arguments ...string) harness.Result {
 func (c testCluster) mustRun(arguments ...string) string {
 	c.t.Helper()
 	return c.run(arguments...).RequireSuccess(c.t)
+}
+
+// pauseAndWait returns once the nodes have stopped. SIGSTOP takes effect only when one thread has received it.
+func (c testCluster) pauseAndWait(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		require.NoError(c.t, c.Pause(index))
+	}
+	for _, index := range indexes {
+		require.Eventually(c.t, func() bool {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.GetProcessID(index)))
+			return bytes.Contains(stat, []byte(") T "))
+		}, harness.Timeout, time.Millisecond, "node %d has not stopped", index)
+	}
 }
 
 // runOnNode runs a command through one node alone.

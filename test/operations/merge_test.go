@@ -2,7 +2,6 @@ package operations_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -123,7 +122,7 @@ func TestMergeWaitsForProposedChangeOfMembers(t *testing.T) {
 	require.NoError(t, err)
 	defer admin.Close()
 
-	require.NoError(t, errors.Join(cluster.Pause(3), cluster.Pause(4)))
+	cluster.pauseAndWait(3, 4)
 	moveContext, cancel := context.WithTimeout(harness.NewContext(t), 200*time.Millisecond)
 	defer cancel()
 	_, err = admin.MoveShard(moveContext, &pb.MoveShardRequest{

@@ -66,7 +66,7 @@ func TestGetSplitAnswersWithinDeadlineWhileReplicaIsSilent(t *testing.T) {
 	admin, err := cluster.DialNode(0)
 	require.NoError(t, err)
 	defer admin.Close()
-	require.NoError(t, cluster.Pause(2))
+	cluster.pauseAndWait(2)
 	defer func() { require.NoError(t, cluster.Resume(2)) }()
 
 	// The deadline is below the time for which a node waits for another's verification.

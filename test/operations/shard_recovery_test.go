@@ -33,7 +33,7 @@ func TestRecoverClusterFromItsLastNode(t *testing.T) {
 	require.NoError(t, cluster.Kill(1))
 	load.waitForProgress() // The survivor now has every acknowledged write.
 	cluster.run("shard", "recover", "2", "--accept-data-loss").RequireFailure(t, 5, "shard 2 is not lost")
-	require.NoError(t, cluster.Pause(2))
+	cluster.pauseAndWait(2)
 	cluster.runOnNode(0, "shard", "recover", "2", "--accept-data-loss").RequireFailure(t, 5, "may be paused")
 	require.NoError(t, cluster.Kill(2))
 

@@ -2,8 +2,11 @@ package security
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
@@ -20,26 +25,27 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-// openConnections returns, for each protocol, a function that uses one lasting connection.
-func openConnections(t *testing.T, cluster *localcluster.Cluster, config *tls.Config) map[string]func() error {
-	ctx := harness.NewContext(t)
-	store, err := client.New(ctx, client.Config{Endpoints: cluster.Endpoints(), TLS: config, Timeout: time.Second})
+// connectionUses has, for each protocol, a function that uses one lasting connection.
+type connectionUses map[string]func(context.Context) error
+
+func openConnections(t *testing.T, cluster *localcluster.Cluster, config *tls.Config) connectionUses {
+	store, err := client.New(harness.NewContext(t), client.Config{Endpoints: cluster.Endpoints(), TLS: config})
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
 	channel, err := rpc.Dial(cluster.Endpoints()[0], config)
 	require.NoError(t, err)
 	t.Cleanup(func() { channel.Close() })
 	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true}}
-	uses := map[string]func() error{
-		"frames": func() error {
-			_, err := store.Put(t.Context(), "key", nil)
+	uses := connectionUses{
+		"frames": func(ctx context.Context) error {
+			_, err := store.Put(ctx, "key", nil)
 			return err
 		},
-		"gRPC": func() error {
+		"gRPC": func(ctx context.Context) error {
 			_, err := pb.NewKVClient(channel).Put(ctx, &pb.PutRequest{Key: []byte("key")})
 			return err
 		},
-		"HTTPS": func() error {
+		"HTTPS": func(context.Context) error {
 			response, err := browser.Head("https://" + cluster.HTTPAddress(0) + "/")
 			if err != nil {
 				return err
@@ -51,16 +57,26 @@ func openConnections(t *testing.T, cluster *localcluster.Cluster, config *tls.Co
 	return uses
 }
 
-func requireOpen(t *testing.T, uses map[string]func() error) {
+func requireOpen(t *testing.T, uses connectionUses) {
 	for protocol, use := range uses {
-		require.NoError(t, use(), protocol)
+		require.NoError(t, use(harness.NewContext(t)), protocol)
 	}
 }
 
-func waitUntilClosed(t *testing.T, uses map[string]func() error) {
+// isConnectionError is false for the timeout of a request to a node that is only slow.
+func isConnectionError(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "without a connection") || status.Code(err) == codes.Unavailable || errors.As(err, new(*url.Error)))
+}
+
+func waitUntilClosed(t *testing.T, uses connectionUses) {
 	for protocol, use := range uses {
-		require.Eventually(t, func() bool { return use() != nil }, harness.Timeout, 50*time.Millisecond, protocol)
-		require.Error(t, use(), "%s has reconnected", protocol)
+		useBriefly := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return use(ctx)
+		}
+		require.Eventually(t, func() bool { return isConnectionError(useBriefly()) }, harness.Timeout, 50*time.Millisecond, protocol)
+		require.Error(t, useBriefly(), "%s has reconnected", protocol)
 	}
 }
 

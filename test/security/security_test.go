@@ -105,6 +105,11 @@ func TestRolesOnRunningCluster(t *testing.T) {
 				expected = http.StatusOK
 			}
 			code, _ := harness.FetchURL(t, "https://"+cluster.HTTPAddress(0)+path, config)
+			// A node is ready only once it has caught up, and while it knows of a leader.
+			for deadline := time.Now().Add(harness.Timeout); path == "/readyz" && code == http.StatusServiceUnavailable && time.Now().Before(deadline); {
+				time.Sleep(50 * time.Millisecond)
+				code, _ = harness.FetchURL(t, "https://"+cluster.HTTPAddress(0)+path, config)
+			}
 			require.Equal(t, expected, code, "%s as %s", path, name)
 		}
 	}
