@@ -29,6 +29,6 @@ Moves are as fast. Each figure is one run, in seconds, of four consecutive moves
 
 A model tester found both before any release, and a model fixed them.
 
-**The refusal.** The sender at first refused a stream for which 4 MiB were not left, whatever its urgency. Ten slow moves from a leader of 512 MiB then stopped another shard whose majority needed a snapshot (4 of 4 puts failed over 40 s), and an eleventh move was given up after 2 minutes, with the blame on its idle target. The refusal is gone: with the tester's scripts, all four puts apply and the move ends within a second. Admitting only urgent streams would have left the second case. The cost is that least shares can exceed the budget, by four streams for each receiving node. `TestSenderWithoutFreeMemoryServesFurtherStreams` replaces the test that required the refusal.
+**The refusal.** The sender at first refused a stream for which 4 MiB were not left, whatever its urgency. Ten slow moves from a leader of 512 MiB then stopped another shard whose majority needed a snapshot (4 of 4 puts failed over 40 s), and an eleventh move was given up after 2 minutes, with the blame on its idle target. The refusal is gone: with the tester's scripts, all four puts apply and the move ends within a second. Admitting only urgent streams would have left the second case. The cost is that least shares can exceed the budget, by four streams for each receiving node. `TestSenderWithoutFreeMemoryServesFurtherStreams` replaces the test that required the refusal. Its first form also passed if a stream waited for memory, as a second model showed with a seeded bug. It now stalls two streams, and requires a third to end within one least share.
 
 **Tiny tables.** A shard of 1.4 GiB, rewritten with a share of 4 MiB, arrived as 2,370 tables. A short disk splits each flush at every base table, so the receiver had 47,006 files and a peak of 439 MiB after 80 s of 5,000 puts/s. A share now divides a store into at most 256 tables. In one run the shard arrived as 236, and the receiver peaked at 465 files and 237 MiB. The cost is that a rewriting stream can hold about three such tables beyond its share: by calculation, 17 MiB for that shard. The test is `TestSmallLimitDoesNotFragmentLargeStore`.

@@ -36,6 +36,14 @@ func (f *fixture) sendRewritingStream(byteCount int) (*sender, *rewritingStream)
 	return transfer.end.(*sender), stream
 }
 
+func countHeldBytes(end *sender, stream *rewritingStream) int {
+	heldBytes := stream.unreadBytes
+	for _, batch := range end.batches {
+		heldBytes += len(batch.chunks) * chunkBytes
+	}
+	return heldBytes
+}
+
 func TestStreamsShareTheSendersMemory(t *testing.T) {
 	const limitBytes = maxIncoming * minShareBytes
 	f := newFixture(t, 1)
@@ -48,10 +56,7 @@ func TestStreamsShareTheSendersMemory(t *testing.T) {
 	require.True(t, f.RunUntil(func() bool {
 		heldBytes := 0
 		for end, stream := range streams {
-			heldBytes += stream.unreadBytes
-			for _, batch := range end.batches {
-				heldBytes += len(batch.chunks) * chunkBytes
-			}
+			heldBytes += countHeldBytes(end, stream)
 		}
 		require.LessOrEqual(t, heldBytes, limitBytes)
 		return len(f.results) == maxIncoming
@@ -60,14 +65,37 @@ func TestStreamsShareTheSendersMemory(t *testing.T) {
 	require.Zero(t, f.sender.memory.streamCount+f.sender.memory.chargedBytes)
 }
 
+// The first two streams lose every chunk, and so keep all of the memory.
 func TestSenderWithoutFreeMemoryServesFurtherStreams(t *testing.T) {
 	f := newFixture(t, 1)
 	f.sender.memory.limitBytes = 2 * minShareBytes
-	for range 3 {
-		f.sendRewritingStream(minShareBytes)
+	isStalled := map[uint64]bool{}
+	f.intercept = func(message *peerpb.SnapshotMessage) int {
+		if message.Chunk != nil && len(isStalled) < 2 {
+			isStalled[message.TransferId] = true
+		}
+		if message.Chunk != nil && isStalled[message.TransferId] {
+			return 0
+		}
+		return 1
 	}
+	for range 2 {
+		f.sendRewritingStream(12 << 20)
+	}
+	require.True(t, f.RunUntil(func() bool { return len(isStalled) == 2 }, time.Minute))
+
+	end, stream := f.sendRewritingStream(12 << 20)
+	require.True(t, f.RunUntil(func() bool {
+		require.LessOrEqual(t, countHeldBytes(end, stream), minShareBytes)
+		return len(f.results) > 0
+	}, time.Minute))
+	require.Equal(t, []error{nil}, f.results)
+	require.EqualValues(t, 2, f.sender.memory.streamCount)
+
+	f.intercept = func(*peerpb.SnapshotMessage) int { return 1 }
 	require.True(t, f.RunUntil(func() bool { return len(f.results) == 3 }, time.Minute))
 	require.Equal(t, []error{nil, nil, nil}, f.results)
+	require.Zero(t, f.sender.memory.streamCount+f.sender.memory.chargedBytes)
 }
 
 func TestLeastShareServesReceiverThatIgnoresTheWindowLimit(t *testing.T) {
