@@ -46,8 +46,10 @@ func TestKnownBugConnectionStaysSlowAfterBandwidthCap(t *testing.T) {
 }
 
 // measureDrainAfterCap returns how long the messages that were sent during a cap take to arrive after its end.
+// It stops at maxDrainTime, because the bug sets no bound.
 func measureDrainAfterCap(t *testing.T) time.Duration {
 	const pairCount, messageCount, messageBytes, capDuration = 8, 80, 4 << 10, 4 * time.Second
+	const maxDrainTime = 10 * time.Second
 	runScript := func(script string) {
 		output, err := exec.Command("sh", "-c", script).CombinedOutput()
 		require.NoError(t, err, "%s", output)
@@ -76,7 +78,7 @@ func measureDrainAfterCap(t *testing.T) time.Duration {
 			for len(receiver.received) > 0 {
 				hasMarkerArrived = len(receiver.receiveMessage(t).Replica.Raft.Entries[0].Data) == 1
 			}
-			return hasMarkerArrived
+			return hasMarkerArrived || time.Since(capEnd) > maxDrainTime
 		})
 	}
 	return time.Since(capEnd)
