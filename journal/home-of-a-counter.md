@@ -81,10 +81,10 @@ Another model's review found four more, by reading:
 
 - **Two hot counters in different partitions cannot both be fast** (LOAD-57, open). One of them is locked. Exact values for both need one order for both, which is one log.
 - The first partition's keys are locked for two commits, where the counter was reserved before. A conflict of the counter takes three commits, not two.
-- A checkout with a write ID has a result in two retry tables. The records of its gets are logged in the decision too, also a value that the retry table shares.
+- A checkout with a write ID has a result in two retry tables. The records of its gets are logged in the decision too, though [overlapping decisions now share a value](bug-load-63-decisions-copy-records.md).
 - The counter's shard has a session for each client and first shard. With the callers' deadlines of 100 s, the reviewer saw 53% of 3,000 one-off write IDs a second refused. It now has one for each coordinator (`TestHomeKeepsOneResultOfManyCallers`).
 - A recovered home may have lost a commit that other partitions have applied. At first it therefore rejected every checkout with an idempotency key for 10 minutes, as the reviewer showed. It now marks the abort of each attempt from before its recovery, and the first partition rejects only that key (`TestRecoveredHomeRejectsOnlyKeysOfUnfinishedAttempts`). That included attempts of the next 10 s, until each [named its home's recovery epoch](bug-hang-94-recovered-home-rejects-new-keys.md).
-- While the first partition's shard is down, the decisions that were in flight keep their records. If those fill half of the home's table, it refuses checkouts that read over 1 KiB.
+- While the first partition's shard is down, the decisions that were in flight keep their records. If those fill half of the home's table, it refuses checkouts that read over 1 KiB, now for 2 s.
 - One node's reply to a capture holds about 1 MiB of results. Beyond that, the restored cluster rejects the retry of such a checkout as `REASON_RESULTS_MISSING`.
 - If the first partition's retry table is half full, an attempt that has read over 1 KiB starts again with that partition as its home, which can check the room. It then locks the counter. [Read rows](bug-hang-85-burst-of-gets-deadlocks.md) have since removed that case.
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -218,6 +219,43 @@ func TestTransactionSurvivesFaultAtEachStep(t *testing.T) {
 	runTxnScenarios(t, variants, func(s txnScenario, script func(txnScenario)) { script(s) })
 }
 
+// Each decision but the first logs only a reference to the record. No coordinator is left to release the first partition.
+func TestRetriesReturnRecordThatTheirDecisionsShare(t *testing.T) {
+	runTxnScenarios(t, map[string]func(txnScenario){
+		"leader": func(s txnScenario) { s.leader.Kill() },
+		"power":  func(s txnScenario) { s.rebootAll(); s.startAll() },
+		"split":  func(s txnScenario) { s.splitAt(8) },
+		"move": func(s txnScenario) {
+			added, homeID := s.addNode(), s.FindRoute(rightSeat).Shard.Id
+			s.moveReplica(homeID, s.other, added)
+			s.transferLeader(homeID, added)
+		},
+	}, func(s txnScenario, injectFault func(txnScenario)) {
+		seatMap := strings.Repeat("map", 1000)
+		s.executeTxn(NewPut(leftSeat, seatMap))
+		lost := s.Network.Drop(txnSteps["release"].matchPacket)
+		s.transferLeader(s.FindRoute(homeSeat).Shard.Id, s.other)
+		var operations []*TxnOperation
+		for index := range 3 {
+			request := newAdmission(index, 10)
+			request.Txn.Mutations = append(request.Txn.Mutations, &pb.Mutation{Kind: pb.Mutation_KIND_GET, Key: []byte(leftSeat)})
+			request.Txn.IdempotencyKey = fmt.Append(nil, "order", index)
+			operations = append(operations, s.sendTxn(s.follower, request))
+			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operations[index])
+		}
+		s.follower.Kill()
+		s.follower.Start()
+		s.WaitUntil("the home has all decisions", func() bool { return s.leader.Node().GetTxnStats().DecisionCount == len(operations) })
+		injectFault(s)
+		lost.Release()
+		for _, operation := range operations {
+			retried := s.executeUnrecordedThrough(s.other, operation.Request)
+			s.Equal(seatMap, string(retried.Records[0].Value))
+			operation.Finish(retried)
+		}
+	})
+}
+
 func TestAbortedAttemptDoesNotCommitInChildOfHome(t *testing.T) {
 	runForEachHome(t, func(t *testing.T, newFullCheckout func() *pb.Request) {
 		runTxnScenario(t, func(s txnScenario) {
@@ -310,25 +348,41 @@ func TestDecisionOutlastsUnreachableParticipant(t *testing.T) {
 	})
 }
 
+// The repeated prepare is that of the right partition's counter.
 func TestRepeatedPrepareIsNotCommittedAgainInChild(t *testing.T) {
-	runForEachVersion(t, func(t *testing.T, withVersion scenarioOption) {
-		runScenario(t, func(base *scenario) {
-			s := newTxnScenario(base)
-			var prepare *Packet
-			s.Network.Drop(func(p *Packet) bool {
-				if txnSteps["prepare"].matchPacket(p) {
-					prepare = p
+	t.Parallel()
+	counterKey := FormatTxnKey(rightPartition, "counter")
+	runRepeat := func(name string, withVersion scenarioOption, newRequest func() *pb.Request) {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(base *scenario) {
+				s := newTxnScenario(base)
+				for index := range 20 { // The commit's version is then the home's, and above all of the participant's.
+					s.executeTxn(NewPut(homeSeat+"2", fmt.Sprint(index)))
 				}
-				return false
-			})
-			// The first increment keeps the home in the first partition.
-			s.holdStep(txnSteps["forget"], addOperations(newCheckout("first", homeSeat), newBoundedIncrement(homePartition, 10), newBoundedIncrement(rightPartition, 10)))
-			s.splitAt(8)
-			s.Network.Deliver(prepare)
-			s.WaitUntil("the prepare locks again", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
-			s.Equal(1, s.leader.Node().GetTxnStats().DecisionCount)
-			s.requireOwner(FormatTxnKey(rightPartition, "counter"), "1")
-		}, withHomeShard, withUniformDisks, withVersion)
+				var prepare *Packet
+				s.Network.Drop(func(p *Packet) bool {
+					if txnSteps["prepare"].matchPacket(p) {
+						prepare = p
+					}
+					return false
+				})
+				s.holdStep(txnSteps["forget"], newRequest())
+				s.splitAt(8)
+				s.Network.Deliver(prepare)
+				s.WaitUntil("the prepare locks again", func() bool { return s.leader.Node().GetTxnStats().LockCount > 0 })
+				s.Equal(1, s.leader.Node().GetTxnStats().DecisionCount)
+				s.requireOwner(counterKey, "1")
+			}, withHomeShard, withUniformDisks, withVersion)
+		})
+	}
+	runRepeat("reserved", withReservations, func() *pb.Request {
+		return addOperations(newCheckout("first", homeSeat), newBoundedIncrement(rightPartition, 10))
+	})
+	runRepeat("first partition as home", func(*Options) {}, func() *pb.Request {
+		return addOperations(newCheckout("first", homeSeat), newBoundedIncrement(homePartition, 10), newBoundedIncrement(rightPartition, 10))
+	})
+	runRepeat("counter as home", func(*Options) {}, func() *pb.Request {
+		return addOperations(NewIncrement(counterKey), newBoundedIncrement(homePartition, 10))
 	})
 }
 

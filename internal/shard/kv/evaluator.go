@@ -83,6 +83,7 @@ type Evaluator struct {
 	conflictValueLimiter, inlineValueLimiter *rate.Limiter
 	conflictValues                           conflictValueCache
 	readValues                               readValueIndex
+	decisionResults                          decisionResults
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 	loadFences           loadFences

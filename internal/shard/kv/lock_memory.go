@@ -37,13 +37,6 @@ func (e *Evaluator) hasRoomForStaged(prepare *Write) bool {
 	return e.hasLockRoom(byteCount)
 }
 
-// hasRoomForResult reports whether the decision of commit may hold the records of all the transaction's gets.
-// It keeps them while the first partition's shard is down, so large ones get only half of the table.
-func (e *Evaluator) hasRoomForResult(commit *Write, response *pb.Response) bool {
-	byteCount := pb.CountRecordBytes(response.Records) + pb.CountRecordBytes(commit.phase.Prepared.GetRecords())
-	return byteCount <= maxInlineReadBytes || e.txns.GetStats().ByteCount < maxTxnTableBytes/2 && e.hasLockRoom(byteCount)
-}
-
 // hasLockRoom lets small intents overdraw the pool by half, so that large ones cannot lock them out.
 func (e *Evaluator) hasLockRoom(byteCount int) bool {
 	if e.lockMemory.pool == nil {

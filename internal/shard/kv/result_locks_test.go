@@ -1,14 +1,18 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/test/knownbugs"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/txntable"
 )
 
 func (s *testShard) prepareWithResultLock(lock *pb.TxnResultLock) (*pb.TxnAttempt, *pb.Response) {
@@ -36,12 +40,18 @@ func TestDelayedAttemptIsRefusedAfterEarlyAcknowledgement(t *testing.T) {
 
 // commitWithRecord leaves a decision, as while the shard of its first partition is down.
 func (s *testShard) commitWithRecord(valueBytes int) *pb.Response {
-	txn := newIncrement("tickets", 1)
+	return s.commitWithRecords("tickets", &pb.Record{Key: []byte("event"), Value: make([]byte, valueBytes)})
+}
+
+func (s *testShard) commitWithRecords(home string, records ...*pb.Record) *pb.Response {
+	txn, attempt := newIncrement(home, 1), &pb.TxnAttempt{IdLow: uint64(len(s.log)), Home: []byte(home), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))}
 	txn.Phase = &pb.TxnPhase{
-		Kind: pb.TxnPhase_KIND_COMMIT, Attempt: &pb.TxnAttempt{IdLow: uint64(len(s.log)), DeadlineMicros: int64(s.now.Add(pb.TxnAttemptLifetime))},
-		Participants: []*pb.TxnParticipant{{Key: fmt.Append(nil, "order", len(s.log)), StoresResult: true}}, RecordIndexes: []uint32{0},
-		Fingerprint: make([]byte, pb.FingerprintBytes),
-		Prepared:    &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Key: []byte("event"), Value: make([]byte, valueBytes)}}},
+		Kind: pb.TxnPhase_KIND_COMMIT, Attempt: attempt, Fingerprint: make([]byte, pb.FingerprintBytes),
+		Participants: []*pb.TxnParticipant{{Key: fmt.Append(nil, "order", len(s.log)), StoresResult: true}},
+		Prepared:     &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: records},
+	}
+	for index := range records {
+		txn.Phase.RecordIndexes = append(txn.Phase.RecordIndexes, uint32(index))
 	}
 	return s.execute(txn)
 }
@@ -55,14 +65,61 @@ func TestLargeResultsLeaveHomeRoomForOtherTransactions(t *testing.T) {
 	require.Nil(t, s.prepareTxn(newIncrement("seat", 1)).Failure)
 }
 
-func TestKnownBugEachDecisionCopiesRecordsOfGets(t *testing.T) {
-	const valueBytes, commitCount = 32 << 10, 10
+// The decisions for one shard that is down fill half of the table, and those for a second another quarter.
+func TestStalledResultsLeaveHomeRoomForOtherLargeResults(t *testing.T) {
 	s := newTestShard(t)
-	for range commitCount {
+	for _, expectedCount := range []int{16, 8, 0} {
+		commitCount := 0
+		for s.commitWithRecord(pb.MaxValueBytes).Failure == nil {
+			commitCount++
+		}
+		require.Equal(t, expectedCount, commitCount)
+		s.now = s.now.Add(stalledDecisionAge)
+	}
+	require.Nil(t, s.prepareTxn(newIncrement("seat", 1)).Failure)
+}
+
+func TestDecisionsLogOneCopyOfTheirCommonRecord(t *testing.T) {
+	const valueBytes = 32 << 10
+	s := newTestShard(t)
+	for range 10 {
 		require.Nil(t, s.commitWithRecord(valueBytes).Failure)
 	}
-	byteCount := s.evaluator.txns.GetStats().ByteCount
-	knownbugs.ExpectFailure(t, "LOAD-63", byteCount > 3*valueBytes, fmt.Sprintf("%d decisions with one record of %d bytes take %d bytes", commitCount, valueBytes, byteCount))
+	require.Less(t, len(slices.Concat(s.log...)), 2*valueBytes)
+}
+
+// The gets between a transaction's own writes of a key have one version, and different values.
+func TestReplicaHasRecordsOfEachDecision(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, replica := newTestShard(t), txntable.NewApplied(nil)
+		expected := map[uint64][]*pb.Record{}
+		drawRecord := rapid.Custom(func(t *rapid.T) *pb.Record {
+			return &pb.Record{Key: []byte("event"), Version: 1, Value: bytes.Repeat([]byte{rapid.ByteRange(0, 1).Draw(t, "value")}, 2*maxInlineReadBytes)}
+		})
+		t.Repeat(map[string]func(*rapid.T){
+			"commit": func(t *rapid.T) {
+				id, records := uint64(len(s.log)), rapid.SliceOfN(drawRecord, 1, 3).Draw(t, "records")
+				require.Nil(t, s.commitWithRecords(rapid.SampledFrom([]string{"a", "b"}).Draw(t, "home"), records...).Failure)
+				expected[id] = records
+			},
+			"forget": func(t *rapid.T) {
+				attempt := &pb.TxnAttempt{IdLow: uint64(max(len(s.log)-rapid.IntRange(1, 3).Draw(t, "age"), 0)), Home: []byte("a")}
+				s.executeRequest(&pb.Request{Resolution: &pb.TxnResolution{Kind: pb.TxnResolution_KIND_FORGET, Attempt: attempt}})
+				delete(expected, attempt.IdLow)
+			},
+		})
+		for index, encoded := range s.log {
+			entry, err := DecodeEntry(encoded)
+			require.NoError(t, err)
+			require.NoError(t, replica.ApplyEntry(entry.TxnChanges, ids.Index(index+1), func() error { return nil }))
+		}
+		stored, err := txntable.Decode(replica.GetTable().Encode())
+		require.NoError(t, err)
+		require.Equal(t, s.evaluator.txns.GetStats(), stored.GetStats())
+		for id, records := range expected {
+			require.True(t, (&pb.TxnResult{Records: records}).EqualVT(&pb.TxnResult{Records: stored.FindDecision(pb.TxnAttemptID{Low: id}).Result.Records}))
+		}
+	})
 }
 
 func TestBackupWithoutLockedResultRejectsOnlyItsKey(t *testing.T) {

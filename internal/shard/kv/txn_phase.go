@@ -196,7 +196,7 @@ func (e *Evaluator) commitStaged(write *Write, reservations map[int]*statepb.Txn
 		Attempt: phase.Attempt, CommitVersion: uint64(version), CommitTime: e.newCommitTime(write, phase.HasParticipantTTL()), Participants: phase.Participants,
 	}
 	if phase.HasParticipantResult() {
-		decision.Result = (&pb.TxnResult{Counters: response.Counters, Records: response.Records}).CloneVT()
+		e.setDecisionResult(decision, response)
 	}
 	e.logTxnChange(&statepb.TxnChange{Decision: decision, LinkVersion: uint64(version)})
 }

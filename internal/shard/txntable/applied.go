@@ -12,6 +12,9 @@ import (
 
 // Applied is a replica's Table. One task applies entries to it, and any task may use the other methods.
 type Applied struct {
+	// IsPartial means that the table may lack some partitions of its shard. Their decisions may then lack their results.
+	IsPartial bool
+
 	table *Table
 	// current is no newer than any snapshot of the store that is opened from now on.
 	current atomic.Pointer[Revision]
@@ -40,7 +43,7 @@ func (a *Applied) ApplyEntry(changes []byte, index ids.Index, applyRows func() e
 		return applyRows()
 	}
 	var released []*statepb.TxnIntent
-	if err := a.table.applyEncoded(changes, func(intent *statepb.TxnIntent) { released = append(released, intent) }); err != nil {
+	if err := a.table.applyEncoded(changes, a.IsPartial, func(intent *statepb.TxnIntent) { released = append(released, intent) }); err != nil {
 		return err
 	}
 	next := &Revision{table: a.table.Clone(), index: index}

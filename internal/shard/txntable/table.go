@@ -74,7 +74,7 @@ type Table struct {
 // Decode is the inverse of Encode. It does not retain data.
 func Decode(data []byte) (*Table, error) {
 	table := &Table{}
-	return table, table.applyEncoded(data, func(*statepb.TxnIntent) {})
+	return table, table.applyEncoded(data, false, func(*statepb.TxnIntent) {})
 }
 
 // Encode returns the statepb.TxnChanges that build the table. Equal tables have equal encodings.
@@ -160,13 +160,13 @@ func (t *Table) GetStats() Stats {
 // HasLocks reports whether any key is locked.
 func (t *Table) HasLocks() bool { return t != nil && t.stats.LockCount > 0 }
 
-func (t *Table) applyEncoded(data []byte, onRelease func(*statepb.TxnIntent)) error {
+func (t *Table) applyEncoded(data []byte, isPartial bool, onRelease func(*statepb.TxnIntent)) error {
 	var decoded statepb.TxnChanges
 	if err := decoded.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	for index, change := range decoded.Changes {
-		if !t.canApply(change) {
+		if !t.canApply(change, isPartial) {
 			return fmt.Errorf("%w: at index %d of %d", ErrMalformed, index, len(decoded.Changes))
 		}
 		if released := t.ApplyChange(change); released != nil {
@@ -176,12 +176,12 @@ func (t *Table) applyEncoded(data []byte, onRelease func(*statepb.TxnIntent)) er
 	return nil
 }
 
-func (t *Table) canApply(change *statepb.TxnChange) bool {
+func (t *Table) canApply(change *statepb.TxnChange, isPartial bool) bool {
 	switch {
 	case change.Intent != nil:
 		return change.Intent.Attempt != nil && len(change.Intent.Locks) > 0
 	case change.Decision != nil:
-		return change.Decision.Attempt != nil
+		return change.Decision.Attempt != nil && (isPartial || t.hasValueSources(change.Decision))
 	case change.PostponedWrite != nil:
 		events := change.PostponedWrite.Events
 		return len(events) > 0 && !slices.ContainsFunc(events, func(event *statepb.PostponedWrite_Event) bool { return event.Record == nil })
@@ -219,8 +219,9 @@ func (t *Table) ApplyChange(change *statepb.TxnChange) (released *statepb.TxnInt
 		t.addIdempotencyLock(change.Intent)
 		t.stats.ByteCount += measureIntent(change.Intent)
 	case change.Decision != nil:
-		t.decisions.ReplaceOrInsert(decisionItem{change.Decision.Attempt.ID(), change.Decision})
-		t.stats.ByteCount += measureDecision(change.Decision)
+		decision := t.resolveValueSources(change.Decision)
+		t.decisions.ReplaceOrInsert(decisionItem{decision.Attempt.ID(), decision})
+		t.stats.ByteCount += measureDecision(decision)
 		for _, participant := range change.Decision.Participants {
 			if change.LinkVersion != 0 && !participant.IsReadOnly {
 				t.addLink(change.Decision.Attempt.Home, participant.Key, change.LinkVersion)
@@ -280,6 +281,7 @@ func measureIntent(intent *statepb.TxnIntent) int {
 	return intent.SizeVT() + elementOverheadBytes*elementCount
 }
 
+// measureDecision counts a shared value each time, because each flush and each release copies it.
 func measureDecision(decision *statepb.TxnDecision) int {
 	return decision.SizeVT() + elementOverheadBytes*(1+len(decision.Participants)+len(decision.Result.GetRecords()))
 }

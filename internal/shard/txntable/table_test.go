@@ -85,6 +85,24 @@ func TestReservationsHoldExactlyIfEverySubsetMayPrecedeEach(t *testing.T) {
 	})
 }
 
+func TestDecisionWithoutItsValueSourceIsMalformed(t *testing.T) {
+	newDecision := func(id uint64, home, value string, sources ...*statepb.TxnValueSource) *statepb.TxnChange {
+		return &statepb.TxnChange{Decision: &statepb.TxnDecision{
+			Attempt: &pb.TxnAttempt{IdLow: id, Home: []byte(home)}, CommitVersion: id, ValueSources: sources,
+			Result: &pb.TxnResult{Records: []*pb.Record{{Value: []byte(value)}}},
+		}}
+	}
+	for name, change := range map[string]*statepb.TxnChange{
+		"attempt":      newDecision(2, "a#", "", &statepb.TxnValueSource{IdLow: 3}),
+		"home":         newDecision(2, "b#", "", &statepb.TxnValueSource{IdLow: 1}),
+		"source index": newDecision(2, "a#", "", &statepb.TxnValueSource{IdLow: 1, SourceIndex: 1}),
+		"record index": newDecision(2, "a#", "", &statepb.TxnValueSource{IdLow: 1, RecordIndex: 1}),
+	} {
+		_, err := Decode(encodeChanges(newDecision(1, "a#", "map"), change))
+		require.ErrorIs(t, err, ErrMalformed, name)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(newSampleTable(f).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {

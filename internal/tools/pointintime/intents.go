@@ -39,7 +39,9 @@ func getIntentKey(intent *statepb.TxnIntent) intentKey {
 }
 
 func newTxnHistory(table *txntable.Table) *txnHistory {
-	return &txnHistory{txntable.NewApplied(table), map[intentKey]bool{}}
+	applied := txntable.NewApplied(table)
+	applied.IsPartial = true // The replay may have followed only one parent of a merge.
+	return &txnHistory{applied, map[intentKey]bool{}}
 }
 
 func (h *txnHistory) applyCommand(command *statemachine.Command, age time.Duration) error {
@@ -91,31 +93,57 @@ func (p *pendingIntents) findCommits(ctx context.Context, reader *reader, at ids
 	if len(p.homes) == 0 {
 		return nil
 	}
-	p.commits = map[pb.TxnAttemptID]pb.TxnCommit{}
-	for intent := range p.table.Intents {
-		p.commits[intent.Attempt.ID()] = pb.TxnCommit{}
-	}
-	var mutex sync.Mutex
-	addDecision := func(change *statepb.TxnChange) {
-		if decision := change.Decision; decision.GetCommitVersion() != 0 && decision.Attempt != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if _, isPending := p.commits[decision.Attempt.ID()]; isPending {
-				p.commits[decision.Attempt.ID()] = decision.GetCommit()
-			}
-		}
-	}
-	search := &traversal{reader: reader, from: p.preparedAfter, until: at, visitEnd: reader.refuseEnd}
-	search.visit = func(_ position, command *statemachine.Command) error {
-		return visitTxnChanges(command.Entry.TxnChanges, addDecision)
-	}
-	search.enterBase = func(_ *position, base archive.Selection) error { return visitTxnChanges(base.TxnTable, addDecision) }
-	selected, err := reader.selectBases(ctx, keys.NewRangeSet(p.homes), at)
-	if err == nil {
-		err = search.traverseBases(ctx, selected.bases)
+	err := p.searchCommits(ctx, reader, p.preparedAfter, at)
+	if err == nil && p.preparedAfter != 0 && p.lacksResult() { // A decision can take its values from an earlier one.
+		err = p.searchCommits(ctx, reader, 0, at)
 	}
 	if err != nil {
 		return fmt.Errorf("find the decisions of unfinished transactions: %w", err)
 	}
 	return nil
+}
+
+// lacksResult reports whether commits lacks a result that belongs in an idempotency row.
+func (p *pendingIntents) lacksResult() bool {
+	for intent := range p.table.Intents {
+		if commit := p.commits[intent.Attempt.ID()]; len(intent.ResultLock.GetIdempotencyKey()) > 0 && commit.Version != 0 && commit.Result == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// searchCommits sets p.commits from the homes' bases, and their logs between from and until.
+func (p *pendingIntents) searchCommits(ctx context.Context, reader *reader, from, until ids.Timestamp) error {
+	p.commits = map[pb.TxnAttemptID]pb.TxnCommit{}
+	for intent := range p.table.Intents {
+		p.commits[intent.Attempt.ID()] = pb.TxnCommit{}
+	}
+	var mutex sync.Mutex
+	var decisions txntable.Table
+	applyChanges := func(homes keys.RangeSet, encoded []byte) error {
+		return visitTxnChanges(encoded, func(change *statepb.TxnChange) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if decision := change.Decision; decision.GetCommitVersion() != 0 && decision.Attempt != nil && homes.Contains(decision.Attempt.Home) {
+				id := decision.Attempt.ID()
+				decisions.ApplyChange(&statepb.TxnChange{Decision: decision})
+				if _, isPending := p.commits[id]; isPending {
+					p.commits[id] = decisions.FindDecision(id).GetCommit()
+				}
+			} else if change.Forget != nil {
+				decisions.ApplyChange(&statepb.TxnChange{Forget: change.Forget})
+			}
+		})
+	}
+	search := &traversal{reader: reader, from: from, until: until, visitEnd: reader.refuseEnd}
+	search.visit = func(at position, command *statemachine.Command) error {
+		return applyChanges(at.ranges, command.Entry.TxnChanges)
+	}
+	search.enterBase = func(at *position, base archive.Selection) error { return applyChanges(at.ranges, base.TxnTable) }
+	selected, err := reader.selectBases(ctx, keys.NewRangeSet(p.homes), until)
+	if err != nil {
+		return err
+	}
+	return search.traverseBases(ctx, selected.bases)
 }

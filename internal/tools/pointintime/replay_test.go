@@ -181,6 +181,41 @@ func TestStateHasResultOfCommittedIntent(t *testing.T) {
 	}
 }
 
+// newDecisionWithRecord has a record with value, or with that of the decision of sourceID.
+func newDecisionWithRecord(id uint64, value string, sourceID uint64) *statepb.TxnChange {
+	decision := &statepb.TxnDecision{
+		Attempt: &pb.TxnAttempt{IdLow: id, Home: []byte("tickets")}, CommitVersion: 2, Result: &pb.TxnResult{Records: []*pb.Record{{Value: []byte(value)}}},
+	}
+	if value == "" {
+		decision.ValueSources = []*statepb.TxnValueSource{{IdLow: sourceID}}
+	}
+	return &statepb.TxnChange{Decision: decision}
+}
+
+// The value is logged long before the intent, and passes through two decisions that are forgotten.
+func TestResultOfCommittedIntentHasValueOfEarlierDecision(t *testing.T) {
+	a, change := &testArchive{t: t}, newIntent("order/1", "tickets")
+	change.Intent.ResultLock = &pb.TxnResultLock{IdempotencyKey: []byte("cart"), Fingerprint: make([]byte, pb.FingerprintBytes)}
+	later := ids.Timestamp(0).Add(2 * recentIntentAge)
+	a.addBase(newShard(2, "", ""), 1, 5)
+	a.addSegment(2, 1, newTxnEntry(10, newDecisionWithRecord(1, "seat map", 0)), newTxnEntry(20, newDecisionWithRecord(2, "", 1)),
+		newTxnEntry(30, &statepb.TxnChange{Forget: &statepb.TxnReference{IdLow: 1}}))
+	a.addSegment(2, 4, newTxnEntry(later, change), newTxnEntry(later+10, newDecisionWithRecord(change.Intent.Attempt.IdLow, "", 2)),
+		newTxnEntry(later+20, &statepb.TxnChange{Forget: &statepb.TxnReference{IdLow: 2}}), newIdleEntry(later+50))
+	state, err := a.replay(Options{Time: later + 30})
+	require.NoError(t, err)
+	require.Equal(t, "seat map", string(state.intents.commits[change.Intent.Attempt.ID()].Result.GetRecords()[0].Value))
+}
+
+func TestReplayOfOneParentIgnoresValueSourcesInTheOther(t *testing.T) {
+	a, left := &testArchive{t: t}, newShard(2, "", "seat")
+	a.addBase(left, 1, 5)
+	a.addSegmentWithChecksum(2, 1, 0, archive.Cutover{Children: []*pb.Shard{newShard(4, "", "")}, ChildIndex: 100}, newIdleEntry(10))
+	a.addSegment(4, 100, newTxnEntry(20, newDecisionWithRecord(2, "", 1)), newIdleEntry(50))
+	_, err := a.replay(Options{Time: 30, Ranges: keys.RangeSet{left.Range()}})
+	require.NoError(t, err)
+}
+
 func TestLatestTimePrecedesUnfinishedPrefixRestore(t *testing.T) {
 	a := &testArchive{t: t}
 	a.addBase(newShard(2, "", ""), 1, 5)
