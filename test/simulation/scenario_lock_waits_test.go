@@ -14,20 +14,24 @@ import (
 func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, withVersion scenarioOption) {
 		counterKey := FormatTxnKey(rightPartition, "counter")
+		var ticketKeys []string
+		for index := range 100 {
+			ticketKeys = append(ticketKeys, FormatTxnKey(rightPartition, fmt.Sprint("b", index)))
+		}
 		runScenarios(t, map[string]*pb.Request{
-			"get": NewGet(counterKey), "increment": NewIncrement(counterKey), "put": NewPut(rightSeat, "second"),
+			"get": NewGet(append(slices.Clone(ticketKeys), counterKey)...), "increment": NewIncrement(counterKey), "put": NewPut(rightSeat, "second"),
 			"scan": {Scan: &pb.ScanRequest{Start: []byte(FormatTxnKey(rightPartition, "")), End: []byte(FormatTxnKey(rightPartition, "z"))}},
 		}, func(base *scenario, request *pb.Request) {
 			s := newTxnScenario(base)
 			s.splitAt(8)
 			s.transferLeader(s.FindRoute(leftSeat).Shard.Id, s.other)
 			lost := s.Network.Drop(func(p *Packet) bool { return p.To == s.other && txnSteps["prepare"].matchPacket(p) })
-			for index := range 100 {
+			for index, ticketKey := range ticketKeys {
 				s.After(time.Duration(index)*50*time.Millisecond, func() {
-					// From cluster version 4 on, only conditions and gets share a lock.
+					// From cluster version 4 on, only conditions and gets share a lock, and such a lock blocks no read. The tickets' locks do.
 					checkout := newAdmission(index, 1000)
 					if s.options.InitialVersion.Allows(ids.FeatureExactCounters) {
-						checkout = addOperations(newCheckout("buyer", string(checkout.FirstKey())), newCheck(pb.Condition_KIND_ABSENT, counterKey))
+						checkout = addOperations(newCheckout("buyer", string(checkout.FirstKey()), ticketKey), newCheck(pb.Condition_KIND_ABSENT, counterKey))
 					}
 					addOperations(checkout, newCheck(pb.Condition_KIND_ABSENT, rightSeat), newCheck(pb.Condition_KIND_ABSENT, leftSeat))
 					s.follower.Send(checkout, func(*pb.Response) {})
@@ -37,6 +41,7 @@ func TestSlowTransactionsStarveNoPlainRequest(t *testing.T) {
 			s.Greater(s.leader.Node().GetTxnStats().LockCount, 20)
 			operation := s.sendTxn(s.other, request.CloneVT())
 			s.requireOutcome(pb.Outcome_OUTCOME_APPLIED, operation)
+			s.Greater(operation.getLatency(), 900*time.Millisecond, "the locks must block the request")
 			s.Less(operation.getLatency(), 1200*time.Millisecond, "after 1 s, the request must abort even the youngest holders")
 			s.RunFor(5 * time.Second)
 			s.follower.Kill()
