@@ -27,7 +27,7 @@ Decisions that are 2 s old, as behind a shard that is down, no longer count towa
 | Before | 12,531 | 0 | 2.6 s; 4.8 s |
 | After | 15,998 | 0 | 9 ms; 51 ms |
 
-With gets of 900 KB and the death of the first shard, the counter's shard refused its own transactions in one run of two before, and in none of three after.
+With gets of 900 KB and the death of the first shard, the counter's shard refused its own transactions in one run of two before, and in none of three after. Three backups and six times of an archive, taken under checkouts with keys and gets of 4 KiB, a split, a merge and kills, each replayed exactly the checkouts that they had.
 
 **Limits.** An idempotency key's row holds its own copy, with any home and in every release. With keys, that load therefore still exceeds the disk: 4,793 applied on v0.5.0, 7,161 before and 11,182 after. If the decisions for two shards that are down fill three quarters of the table, it refuses large gets again.
 
