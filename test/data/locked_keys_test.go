@@ -14,7 +14,7 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-// setLockedKeys gives a backup of one shard the manifest that --fill-from writes for lockedKeys.
+// setLockedKeys gives a backup the manifest that --fill-from writes for lockedKeys of its first shard. Later shards are missing, as after --partial.
 func setLockedKeys(t *testing.T, directory string, lockedKeys ...[]byte) {
 	path := filepath.Join(directory, "manifest.json")
 	encoded, err := os.ReadFile(path)
@@ -22,6 +22,9 @@ func setLockedKeys(t *testing.T, directory string, lockedKeys ...[]byte) {
 	var manifest backup.Manifest
 	require.NoError(t, json.Unmarshal(encoded, &manifest))
 	manifest.FormatVersion, manifest.Pieces[0].LockedKeys = 4, lockedKeys
+	for index := range manifest.Pieces {
+		manifest.Pieces[index].IsMissing = index > 0
+	}
 
 	digested := manifest
 	digested.SHA256, digested.ClusterID, digested.HasCheckedResults = "", "", false
@@ -45,4 +48,22 @@ func TestPrefixRestoreAndExportNameLockedKeysOfTheirRanges(t *testing.T) {
 		require.Contains(t, output, `locked: key "seat/1"`, name)
 		require.NotContains(t, output, "order/1", name)
 	}
+}
+
+func TestFlagsAcceptLockedKeysOfPartialBackup(t *testing.T) {
+	cluster := startCluster(t, 1, "t")
+	harness.RunOn(t, cluster, "put", "seat/1", "free").RequireSuccess(t)
+	directory := createBackup(t, cluster)
+	setLockedKeys(t, directory, []byte("seat/1"))
+
+	harness.Run(t, "export", "--from-backup", directory, "--prefix", "seat/").RequireFailure(t, exitConflict, "--partial accepts that")
+	exported := harness.Run(t, "export", "--from-backup", directory, "--partial")
+	require.Contains(t, exported.RequireSuccess(t), `"key":"seat/1"`)
+	require.Contains(t, exported.Stderr, `locked: key "seat/1"`)
+	require.Contains(t, exported.Stderr, `missing: keys ["t"`)
+
+	restore := []string{"restore", directory, "--replace", "--prefix", "seat/"}
+	harness.RunOn(t, cluster, restore...).RequireFailure(t, exitConflict, "--force accepts that")
+	require.Contains(t, harness.RunOn(t, cluster, append(restore, "--force")...).RequireSuccess(t), `locked: key "seat/1"`)
+	harness.RunOn(t, cluster, append(restore, "--force", "--prefix", "ticket/")...).RequireFailure(t, exitConflict, "it lacks keys")
 }

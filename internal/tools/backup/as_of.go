@@ -24,6 +24,8 @@ type ReadOptions struct {
 	// AsOf points to the zero time for the archive's latest state.
 	AsOf           *time.Time
 	SpoolDirectory string
+	// AcceptsLockedKeys lets the ranges have locked keys of a partial backup. AcceptsPartial also lets them have missing ranges.
+	AcceptsLockedKeys, AcceptsPartial bool
 
 	// unfinished has the archived states of the restores that ReadUnfinishedRestores has found.
 	unfinished []*archivedState
@@ -75,7 +77,12 @@ func Open(ctx context.Context, location string, options ReadOptions, ranges keys
 	if options.AsOf != nil {
 		return openArchive(ctx, location, options, ranges, progress)
 	}
-	whole, err := openBackup(ctx, location, ranges...)
+	whole, err := openBackup(ctx, location)
+	if err == nil && !options.AcceptsPartial {
+		if err = whole.Manifest.checkCovers(ranges...); options.AcceptsLockedKeys && errors.Is(err, ErrLockedKeys) {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,9 @@ import (
 // ErrPartial marks a backup that lacks keys which its reader needs.
 var ErrPartial = errors.New("the backup is partial")
 
+// ErrLockedKeys is ErrPartial for a reader whose keys are all in the backup, but may lack acknowledged writes.
+var ErrLockedKeys = fmt.Errorf("%w", ErrPartial)
+
 // OmitLostShards returns cluster without the shards that do not serve. Their pieces are empty, and marked as missing.
 // If all serve, it returns cluster itself.
 func OmitLostShards(ctx context.Context, cluster Source) (Source, error) {
@@ -100,10 +103,10 @@ func (m Manifest) checkCovers(ranges ...keys.Range) error {
 		return nil
 	}
 	if locked := m.ListLockedKeysIn(ranges...); len(locked) > 0 {
-		return fmt.Errorf("%w: %d locked keys may lack an acknowledged write, such as %.100q", ErrPartial, len(locked), locked[0])
+		return fmt.Errorf("%w: %d locked keys may lack an acknowledged write, such as %.100q", ErrLockedKeys, len(locked), locked[0])
 	}
 	if locked := m.ListLockedRangesIn(ranges...); len(locked) > 0 {
-		return fmt.Errorf("%w: keys %v may lack acknowledged writes, because their node could not name its locked keys", ErrPartial, locked)
+		return fmt.Errorf("%w: keys %v may lack acknowledged writes, because their node could not name its locked keys", ErrLockedKeys, locked)
 	}
 	return nil
 }

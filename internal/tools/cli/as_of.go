@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,7 +51,7 @@ func openBackup(
 	return source, err
 }
 
-func (o *globalOptions) exportFromBackup(command *cobra.Command, location string, span keys.Range, path string) error {
+func (o *globalOptions) exportFromBackup(command *cobra.Command, location string, span keys.Range, path string, isPartial bool) error {
 	readOptions, err := parseReadOptions(command)
 	if err == nil && path != "-" {
 		err = classifyTransferError(backup.CheckFileAbsent(path))
@@ -57,14 +59,18 @@ func (o *globalOptions) exportFromBackup(command *cobra.Command, location string
 	if err != nil {
 		return err
 	}
+	readOptions.AcceptsPartial = isPartial
 	var locks lockSummary
+	var missing keys.RangeSet
 	summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
 		source, err := openBackup(command, location, readOptions, keys.RangeSet{span}, progress)
-		if err != nil {
+		if errors.Is(err, backup.ErrPartial) {
+			return fmt.Errorf("%w; --partial accepts that", err)
+		} else if err != nil {
 			return err
 		}
 		defer source.Close()
-		locks = newLockSummary(source.Manifest, span)
+		locks, missing = newLockSummary(source.Manifest, span), keys.NewRangeSet(source.Manifest.ListMissingRanges()).Intersect(span)
 		if err := source.VerifyPieces(command.Context(), progress); err != nil {
 			return err
 		} else if path == "-" {
@@ -75,6 +81,7 @@ func (o *globalOptions) exportFromBackup(command *cobra.Command, location string
 	if err != nil {
 		return err
 	}
+	summary = summary.addMissingRanges(missing)
 	if summary.lockSummary = locks; path == "-" {
 		summary.printMissingRanges(command.ErrOrStderr())
 		return nil

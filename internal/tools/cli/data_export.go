@@ -19,10 +19,10 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 	selection := addRangeFlags(command)
 	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue at its last partition")
 	location := command.Flags().String("from-backup", "", "read this backup or archive, a directory or s3://BUCKET/PREFIX, in place of a cluster")
-	isPartial := command.Flags().Bool("partial", false, "omit and name the shards that do not serve for 10s, and the partitions that their transactions keep locked")
+	isPartial := command.Flags().Bool("partial", false, "omit and name the shards that do not serve for 10s, and the partitions that their transactions keep locked; with --from-backup, accept a partial backup")
 	addAsOfFlags(command)
 	command.MarkFlagsMutuallyExclusive("from-backup", "resume")
-	command.MarkFlagsMutuallyExclusive("from-backup", "partial")
+	command.MarkFlagsMutuallyExclusive("as-of", "partial")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if *resume && path == "-" {
@@ -33,7 +33,7 @@ reads a backup, or an archive --as-of a time, and needs no cluster.`,
 		case err != nil:
 			return err
 		case command.Flags().Changed("from-backup"):
-			return options.exportFromBackup(command, *location, span, path)
+			return options.exportFromBackup(command, *location, span, path, *isPartial)
 		case command.Flags().Changed("as-of"):
 			return newUsageError("--as-of needs --from-backup")
 		}

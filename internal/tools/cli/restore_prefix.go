@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -56,7 +58,7 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 	if err != nil {
 		return err
 	}
-	options.SpoolDirectory = read.SpoolDirectory
+	options.SpoolDirectory, read.AcceptsLockedKeys = read.SpoolDirectory, options.Force
 	replacement, err := backup.NewReplacement(ctx, store, options)
 	if err != nil {
 		return classifyTransferError(err)
@@ -65,7 +67,9 @@ func (o *globalOptions) replaceRanges(command *cobra.Command, store *client.Clie
 	var locks lockSummary
 	if _, err := runTransfer(command, "verified", func(progress *backup.Progress) error {
 		source, err := openBackup(command, location, read, options.Ranges, progress)
-		if err != nil {
+		if errors.Is(err, backup.ErrLockedKeys) {
+			return fmt.Errorf("%w; --force accepts that", err)
+		} else if err != nil {
 			return err
 		}
 		defer source.Close()
