@@ -2,8 +2,10 @@ package compatibility_test
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,9 +33,16 @@ func TestRetiredNodesOfPreviousReleaseFormNoMajority(t *testing.T) {
 	for _, node := range retired {
 		node.Start(previous)
 	}
+	// That release makes no check at its start. The survivor's notice makes one retired node refuse the other, which logs that.
+	require.Eventually(t, func() bool {
+		return strings.Contains(retired[0].ReadLog()+retired[1].ReadLog(), "a newer copy of this data directory")
+	}, harness.Timeout, 20*time.Millisecond, "no retired node has a notice")
+	survivor.Stop(os.Kill) // The command could otherwise find it, and rightly succeed.
 	result := runOn(retired[0], "put", "seat", "sold twice", "--command-timeout", "4s")
-	require.NotZero(t, result.ExitCode, "the retired nodes acknowledged a write: %v; the survivor has %v", result, runOn(survivor, "get", "seat"))
+	require.NotZero(t, result.ExitCode, "the retired nodes acknowledged a write")
 	require.Regexp(t, "rejected|unknown", result.Stderr)
+	survivor.Start(harness.GetBinary(t))
+	runOn(survivor, "cluster", "status", "--wait").RequireSuccess(t)
 	require.Equal(t, "sold\n", runOn(survivor, "get", "seat").RequireSuccess(t))
 }
 
