@@ -305,3 +305,10 @@ At equal steal, the repair is about 1.4 to 1.8 times as far after 80 s without y
 ## With one of two starved voters kept free
 
 The questions: does [the last fix for starved voters](bug-surge-1-starved-voter-beside-dead-one.md#both-survivors-kept-leading) change the sale's failures at full size, does the sale fail requests without a competitor, and when does the last child's move end? One machine has neither the 24 disks nor the cores for 316,000 writes/s.
+
+Six runs of 86d021ec, with the settings above, took 92 core-hours; a seventh was void, because its preload ended late. [docs/performance.md](../docs/performance.md#the-fleet) has the figures. No checker found a violation.
+
+- Without a competitor, none of three runs failed a request. With one, the sale failed 63,741, none and 65,859, against none, 951,227 and 169,989 at e2ae57ec.
+- **That proves no gain.** These were other machines, whose hosts took 0.2 to 0.4 cores from the mean node, against 0.6 to 0.9. The builds did not alternate.
+- What stands in the way is still the copy. In the first run with a competitor, the split ended 2.2 s after the surge, and all six children began to move within another second. Those moves took 8 to 10.6 s, all from two survivors with disks of 125 MiB/s, of which one had a third of its CPU. The sale meanwhile served 12,000 to 28,000 writes/s, and a request's timeout is 10 s. To fail none, the copies must end about 2 s sooner, or the survivors must serve more while they send.
+- The last move for relief ended after 16 to 44 s. It is a child's second or third move in the runs that miss 20 s: every child's first move ended within 20 s.
