@@ -1,6 +1,6 @@
 # HANG-67 and LOAD-53: waiting transactions held up a Go client's other writes
 
-**Found by** the model tester `tclients`. Checkouts that waited for another shard made the client refuse 39 to 72% of its plain holds (HANG-67). One stuck checkout made the shard refuse 43% of them (LOAD-53).
+**Found by** a model tester of the clients. Checkouts that waited for another shard made the client refuse 39 to 72% of its plain holds (HANG-67). One stuck checkout made the shard refuse 43% of them (LOAD-53).
 
 **Cause.** A transaction used the flow and the client ID of its first key's shard, but waits for all its shards.
 

@@ -1,6 +1,6 @@
 # HANG-68: a Go watch resumed at addresses that no longer existed
 
-**Found by** the model tester `tclients`: 10 of 30 watches were silent for 10 to 21 s.
+**Found by** a model tester of the clients: 10 of 30 watches were silent for 10 to 21 s.
 
 **Cause.** A watch drew from every address that the client had ever heard, and each silent one cost 5 s.
 

@@ -1,6 +1,6 @@
 # HANG-69: a TypeScript client lost its cluster when the first nodes were replaced
 
-**Found by** the model tester `tclients`: 7 and 11 of 24 clients could never write again.
+**Found by** a model tester of the clients: 7 and 11 of 24 clients could never write again.
 
 **Cause.** Addresses came only from a new connection's first response.
 

@@ -1,6 +1,6 @@
 # HANG-71: a Go client that only watched lost its cluster when the first nodes were replaced
 
-**Found by** the model tester `tclients`: 15 of 16 `splitkv watch` commands went silent for good.
+**Found by** a model tester of the clients: 15 of 16 `splitkv watch` commands went silent for good.
 
 **Cause.** Only responses and new connections taught addresses. An idle client redialed once its last connection was lost, when every address that it knew was gone.
 

@@ -1,6 +1,6 @@
 # HANG-85: a burst of transactions with gets deadlocked the retry table
 
-**Found by** the model tester `tclients`, without any fault. A model wrote the fix. [HANG-53's fix](bug-hang-53-results-of-gets.md) had caused it.
+**Found by** a model tester of the clients, without any fault. A model wrote the fix. [HANG-53's fix](bug-hang-53-results-of-gets.md) had caused it.
 
 **How it showed.** One client sent 1,000 transactions at once, each with a get of another record of 64 KiB, to nodes of 1 GiB. A third applied, and the idle shard then refused the other 638 until their deadlines, and every other client's gets of 2 KiB. v0.5.0 applied them in 0.3 s.
 

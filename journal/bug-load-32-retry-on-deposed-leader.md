@@ -1,6 +1,6 @@
 # LOAD-32: a retry returned to a child's deposed leader
 
-**Found by** the lead model: one of 400 trials of `TestCutoverPause` paused for 1.538 s, against a limit of 1.5 s. The parent's leader could receive from its peers, but not send to them, from just after the cutover.
+**Found by** a model: one of 400 trials of `TestCutoverPause` paused for 1.538 s, against a limit of 1.5 s. The parent's leader could receive from its peers, but not send to them, from just after the cutover.
 
 **Cause.** A child's route has term 0 until the child exists on a majority. A client sent a write with that route, and then learned the same leader's real term. When that leader was deposed and failed the write, `hasNodeBeenElected` took the higher term for an election of that node. So the retry returned to it, and its forward was lost. If the client's probe had just brought a stale route, the next probe was a second away. The election was on time. This was traced in the simulation; the real trial's logs do not record attempts.
 

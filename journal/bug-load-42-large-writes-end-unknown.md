@@ -30,7 +30,7 @@
 
 ## Writes below 16 KiB
 
-**Found by** the model tester `rclients`, which also wrote this fix. The pause and the longer last attempt began at the class of large writes, so the same overload in smaller writes still collapsed, and took a quiet shard with it. Both now begin at 4 KiB. Below 16 KiB, the pause needs a timeout from 8.6 s.
+**Found by** a model tester of the clients, which also wrote this fix. The pause and the longer last attempt began at the class of large writes, so the same overload in smaller writes still collapsed, and took a quiet shard with it. Both now begin at 4 KiB. Below 16 KiB, the pause needs a timeout from 8.6 s.
 
 | 1,000 clients, 14 s, a timeout of 10 s | Unknown before | Unknown after | Applied before and after, thousands |
 |---|---|---|---|

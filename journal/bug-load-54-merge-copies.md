@@ -1,6 +1,6 @@
 # LOAD-54: concurrent merges paused writes on throttled disks
 
-**Found by** the model tester `tcore`. On disks of 15 MiB/s at 40% load, merging 16 shards paused writes for 2.3 to 3.5 s, with no fault.
+**Found by** a model tester of the core. On disks of 15 MiB/s at 40% load, merging 16 shards paused writes for 2.3 to 3.5 s, with no fault.
 
 **Cause.** Each parent could hold 8 MiB at its freeze, whatever the bandwidth. Up to eight children copied that as background I/O, beside the other merges' flushes.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One decision more for a retry in doubt through a node whose clock is that far ahead.
 
-**A lead that was no bug.** The model tester `tclients` suspected that the `LockWaiter` executes its original again after a repeat has met a lock. By reading, it cannot: the repeat has another responder, so it waits as a call of its own, in doubt, and its final answer names no lock holder.
+**A lead that was no bug.** A model tester of the clients suspected that the `LockWaiter` executes its original again after a repeat has met a lock. By reading, it cannot: the repeat has another responder, so it waits as a call of its own, in doubt, and its final answer names no lock holder.

@@ -19,7 +19,7 @@ Choosing the counter as the home automatically would move the stored result, so 
 
 **Tests.** `TestOverlappingIncrementsReturnOnlyExactValues`, `TestCountersEndBeforeFirstReservedIncrement` and `TestIncrementBeforeExactOneWaitsForReservations`. The fault tests now check every value that a result holds. So does an adapted copy of the `audit` tester's checker: three histories with faults and hot counters, of 115,000 operations, had 17,305 exact values of bounded increments across partitions, 3,395 withheld ones, and no violation. It finds cycles and wrong values in v0.5.0 within 25 s.
 
-**Cost.** Warm counters wait for each other until they count as contended. With `--mix checkout --rate 4000`, p50 was 9.3, 8.6, 8.4 ms against 9.2, 7.9, 8.4 for v0.5.0, and p99 26, 24, 28 ms against 23, 15, 17. Three later runs, with all of this round's changes to transactions, gave p50 9.2, 9.4, 7.4 ms against 8.8, 8.6, 8.8; p99 21, 21, 28 ms against 27, 18, 23; and 401, 426, 480 us of CPU for each checkout against 409, 405, 371. A program that indexes `Counters` for a contended bounded increment must check the length. A hot counter before an unbounded increment takes the rate of an exclusive lock: of 300 such checkouts a second, 30% failed after up to 1.9 s, where v0.5.0 failed none and took at most 20 ms. Those are single runs of a model's review, on four cores of a shared machine. `counters` cannot have a gap, so the alternative is to withhold a value that v0.5.0 promised.
+**Cost.** Warm counters wait for each other until they count as contended. With `--mix checkout --rate 4000`, p50 was 9.3, 8.6, 8.4 ms against 9.2, 7.9, 8.4 for v0.5.0, and p99 26, 24, 28 ms against 23, 15, 17. Three later runs, with the other changes to transactions since v0.5.0, gave p50 9.2, 9.4, 7.4 ms against 8.8, 8.6, 8.8; p99 21, 21, 28 ms against 27, 18, 23; and 401, 426, 480 us of CPU for each checkout against 409, 405, 371. A program that indexes `Counters` for a contended bounded increment must check the length. A hot counter before an unbounded increment takes the rate of an exclusive lock: of 300 such checkouts a second, 30% failed after up to 1.9 s, where v0.5.0 failed none and took at most 20 ms. Those are single runs of a model's review, on four cores of a shared machine. `counters` cannot have a gap, so the alternative is to withhold a value that v0.5.0 promised.
 
 ## Replaced
 

@@ -12,7 +12,7 @@ It was listed in [OPS-5](bug-ops-5-recovery-resurrects-rows.md). `TestResumedBac
 
 ## LOSS-87: a retry applied twice after the restore
 
-The model tester `tops` found it. A checkout's home returned to the earlier backup, and lost its result, while its decrement stayed in another shard.
+A model tester of the operator's tools found it. A checkout's home returned to the earlier backup, and lost its result, while its decrement stayed in another shard.
 
 **Cause.** A filled piece lacked results only if the earlier backup did. **Fix.** It always does. **Cost.** The new cluster rejects unknown idempotency keys for up to 10 minutes.
 

@@ -3,7 +3,7 @@
 **Found by** a model that compared the journal with the known issues. It stays open.
 
 **How it shows.** Voter C is cut off. A and B commit a write, A fails, and B returns to a snapshot of its memory. B and C then serve without the write. `TestKnownBugUnreportedRestoreBesideUninformedVoter` reads the old value.
-One case of `TestResumedLeaderDiscardsItsUncommittedEntries`, "peer sees no disconnection", also lost its write on 1 of 400 seeds, both before and after this round's changes to time. A model reviewer traced it to the test: it gave the peers 1 ms to learn of the new connection, and the simulated scheduler let the first append overtake that task. The transport reports a connection before it reads from it. The test now waits too, and passes on 1,000 seeds.
+One case of `TestResumedLeaderDiscardsItsUncommittedEntries`, "peer sees no disconnection", also lost its write on 1 of 400 seeds, both before and after the [changes to time](stale-time.md). A model reviewer traced it to the test: it gave the peers 1 ms to learn of the new connection, and the simulated scheduler let the first append overtake that task. The transport reports a connection before it reads from it. The test now waits too, and passes on 1,000 seeds.
 
 **The argument.** Another model checked [the proof](bug-limit-3-undetected-old-disks.md#what-no-node-can-detect) that B and C cannot tell this from a suspension of B, and tried to get around it. It holds.
 

@@ -1,6 +1,6 @@
 # LOSS-88: `node remove` discarded the only copies of unarchived log
 
-The model tester `tops` found it. A model wrote the fix and this entry.
+A model tester of the operator's tools found it. A model wrote the fix and this entry.
 
 **How it showed.** During an outage of the store, a shard's three nodes were removed and erased in turn. Every command exited with 0, and the archive kept a gap.
 

@@ -1,6 +1,6 @@
 # LOSS-89: a restore recreated a key that a client had deleted before its load
 
-**Found by** the model tester `tops`. The restore exited with 0.
+**Found by** a model tester of the operator's tools. The restore exited with 0.
 
 **Cause.** A deletion leaves no row, and a load sees only presence.
 

@@ -1,6 +1,6 @@
 # LOSS-90: a range delete that had just deleted said "replayed; nothing was written now"
 
-**Found by** the model tester `tclients`, with one broken connection.
+**Found by** a model tester of the clients, with one broken connection.
 
 **Cause.** A range delete bypasses the retry table, so the call's own retry found the idempotency row like any other caller.
 

@@ -1,6 +1,6 @@
 # LOSS-91: after a recovery, `--resume` repeated a finished prefix restore
 
-**Found by** the model tester `recovery`, by reading, and shown by the model tester `tops`. A model wrote this fix.
+**Found by** the model tester `recovery`, by reading, and shown by a model tester of the operator's tools. A model wrote this fix.
 
 **Symptom.** A node crashed during a prefix restore, which finished. The node then was the only survivor of one shard, whose recovery brought the fence back. The `--resume` that its errors asked for restored all prefixes again, and freed a seat that a healthy shard had sold since.
 

@@ -1,6 +1,6 @@
 # LOSS-94: after a recovery, `--resume` still repeated a finished prefix restore
 
-**Found by** the model tester `rrecovery`, in the fix of [LOSS-91](bug-loss-91-returned-fence.md). A model wrote this fix.
+**Found by** a model tester of recoveries, in the fix of [LOSS-91](bug-loss-91-returned-fence.md). A model wrote this fix.
 
 **Symptom.** A recovery brought back a cleared fence of a restore that had finished. If the prefixes also covered a second recovered shard, or the first `--resume` was interrupted, only `--force` lifted the fence. That restored all prefixes, and freed a seat that a healthy shard had sold since.
 

@@ -1,6 +1,6 @@
 # LOSS-95: a recovery through a member that was not yet dead created second owners
 
-**Found by** the model tester `rrecovery`, in the fix of [LOSS-59](bug-loss-59-stale-coordinator.md). A model wrote this fix.
+**Found by** a model tester of recoveries, in the fix of [LOSS-59](bug-loss-59-stale-coordinator.md). A model wrote this fix.
 
 **Symptom.** A node was down for less than `--dead-node-timeout`, while the nodes that it knew were replaced. It returned, and a recovery through it alone rebuilt the healthy shards. The live nodes could have reached it throughout.
 

@@ -1,6 +1,6 @@
 # LOSS-99: a new watch listed a half restored prefix
 
-**Found by** the model tester `tops`, and repeated by a model reviewer. After a killed prefix restore, `watch --include-existing` listed 10,726 of 40,000 records, while scans were rejected.
+**Found by** a model tester of the operator's tools, and repeated by a model reviewer. After a killed prefix restore, `watch --include-existing` listed 10,726 of 40,000 records, while scans were rejected.
 
 **Cause.** A start reads its pages without the transaction table, and so met no fence.
 

@@ -1,6 +1,6 @@
 # TOOL-36: a backup that overlapped a prefix restore could never be resumed
 
-The model tester `tops` found it. A model wrote the fix and this entry.
+A model tester of the operator's tools found it. A model wrote the fix and this entry.
 
 **Cause.** The restore's fence is part of the capture, and each run renewed that capture.
 

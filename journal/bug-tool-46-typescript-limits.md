@@ -1,6 +1,6 @@
 # TOOL-46: three differences of the TypeScript client from the Go client
 
-**Found by** the model tester `tclients`. A model wrote the fixes. The tests are the last three of `clients/typescript/test/retries.test.ts`.
+**Found by** a model tester of the clients. A model wrote the fixes. The tests are the last three of `clients/typescript/test/retries.test.ts`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

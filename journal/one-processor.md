@@ -45,6 +45,6 @@ The fleet's medians are the sale's, and its runs with the commit also had the ra
 | The first sweep of all shards | 7.5% in one profile of five | Left alone |
 | Indexing the log's segments while a voter is dead | 3 to 6% | Not tried |
 
-## The last round of fixes cost nothing that shows
+## The fixes since v0.5.0 cost nothing that shows
 
 Three nodes of 2 cores at 60,000 writes/s took 30.2, 27.6, 28.0 and 28.6 us at f81485f6, and 26.9, 29.4, 23.2 and 23.2 at dfe8f7e1, alternately, on a busy machine. In the fleet's profiles, functions that are new since f81485f6 take under 0.5% of the CPU, apart from those that only wrap older work.

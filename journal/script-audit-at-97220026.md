@@ -12,4 +12,4 @@ Some ran as adapted copies, which another model checked. Those of recoveries pas
 | `bench/fleet/surge.sh`, one run | 91fd628b | no failed request or violation; worst second 745 ms for the sale, 148 ms for the others |
 | The ten replay tests that need a minute, and `TestTransactionHistoryThroughMerges` | 6cdb23a3 or shortly after | passed, once each |
 
-This is not the audit after the last fix: its author coordinated the fixes, and wrote some.
+This is not the audit after the last fix: its author wrote some of the fixes.
