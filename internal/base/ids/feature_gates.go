@@ -88,6 +88,9 @@ const FeatureCommitTimes = Feature(ClusterVersion4)
 // FeatureExactCounters ends reservations, and allows a home other than the first partition, with the result lock that it needs.
 const FeatureExactCounters = Feature(ClusterVersion4)
 
+// FeatureRenewedDeadlines allows a retry result to replace a rejection with an earlier deadline.
+const FeatureRenewedDeadlines = Feature(ClusterVersion4)
+
 // FeatureCommitDeadlines allows an intent to end its attempt before the attempt's own deadline.
 const FeatureCommitDeadlines = Feature(ClusterVersion4)
 

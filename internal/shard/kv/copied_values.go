@@ -73,7 +73,7 @@ func (m *mutation) copiesValue() bool {
 
 func (e *Evaluator) isReplay(write *Write) bool {
 	if write.id.sequence != 0 {
-		if stored, _ := e.retries.find(&write.id); stored != nil {
+		if stored, _ := e.findRetryResult(&write.id); stored != nil {
 			return true
 		}
 	}

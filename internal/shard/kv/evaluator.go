@@ -221,7 +221,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 			setRejection(reservedClientID, response)
 			return nil
 		}
-		stored, acknowledged := e.retries.find(id)
+		stored, acknowledged := e.findRetryResult(id)
 		if stored != nil {
 			return e.replayResult(write, stored, response)
 		}

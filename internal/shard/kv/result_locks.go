@@ -45,7 +45,7 @@ func (e *Evaluator) refuseResultLock(prepare *Write, response *pb.Response) bool
 	if write := getResultWrite(prepare); write.id.client.isReserved() {
 		response.Failure = reservedClientID
 	} else if write.id.sequence != 0 {
-		if stored, isAcknowledged := e.retries.find(&write.id); stored != nil {
+		if stored, isAcknowledged := e.findRetryResult(&write.id); stored != nil {
 			response.Failure = resultExists
 		} else {
 			e.refuseWriteID(write, isAcknowledged, response)

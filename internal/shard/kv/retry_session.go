@@ -87,7 +87,7 @@ func removeFirst[T any](list []T, count int) []T {
 	return list[count:]
 }
 
-// add does not retain stored.detail.
+// add does not retain stored.detail. It replaces a result with an earlier deadline, which only some replicas may still hold.
 func (s *session) add(watermark uint64, stored storedResult) {
 	s.deadline = max(s.deadline, stored.deadline)
 	if watermark > s.watermark {
@@ -99,6 +99,7 @@ func (s *session) add(watermark uint64, stored storedResult) {
 	if stored.sequence == 0 {
 		return
 	}
+	s.removeEarlierResult(stored)
 	if s.buffers == nil && len(s.results) >= minBusyResultCount && watermark > 1 {
 		s.buffers = &sessionBuffers{}
 	}
@@ -109,6 +110,18 @@ func (s *session) add(watermark uint64, stored storedResult) {
 		if s.byteCount += storedResultBytes + len(stored.detail); len(stored.detail) > 0 {
 			s.addDetail(stored.sequence, stored.detail)
 		}
+	}
+}
+
+func (s *session) removeEarlierResult(stored storedResult) {
+	index, exists := searchSequence(s.results, stored.sequence)
+	if !exists || s.results[index].value.deadline >= stored.deadline {
+		return
+	}
+	s.results, s.byteCount = slices.Delete(s.results, index, index+1), s.byteCount-storedResultBytes
+	if index, exists := searchSequence(s.details, stored.sequence); exists {
+		s.byteCount -= len(s.details[index].value)
+		s.details = slices.Delete(s.details, index, index+1)
 	}
 }
 
@@ -138,9 +151,9 @@ func (s *session) getResult(index int) storedResult {
 	return stored
 }
 
-func (s *session) findResult(sequence uint64) *result {
+func (s *session) findResult(sequence uint64) *storedResult {
 	if index, exists := searchSequence(s.results, sequence); exists {
-		return new(s.getResult(index).result)
+		return new(s.getResult(index))
 	}
 	return nil
 }

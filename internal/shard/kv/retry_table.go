@@ -269,18 +269,27 @@ func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult)
 
 // find returns the write's result if the table has it, and whether the client
 // has acknowledged the write.
-func (t *RetryTable) find(id *writeID) (stored *result, acknowledged bool) {
+func (t *RetryTable) find(id *writeID) (_ *result, acknowledged bool) {
+	stored, acknowledged := t.findLatestResult(id)
+	if stored == nil {
+		return nil, acknowledged
+	}
+	return &stored.result, false
+}
+
+// findLatestResult is find with the result's deadline. A rejected write may renew that, so of several results the latest counts.
+func (t *RetryTable) findLatestResult(id *writeID) (stored *storedResult, acknowledged bool) {
 	s, holder := t.findSession(id.client)
 	if s == nil || id.sequence < s.watermark {
 		return nil, s != nil
 	}
-	if stored = s.findResult(id.sequence); stored != nil || !holder.isShared() && id.sequence > s.maxSharedSequence {
+	if stored = s.findResult(id.sequence); !holder.isShared() && id.sequence > s.maxSharedSequence {
 		return stored, false
 	}
 	for _, g := range t.listSharedGenerations() {
 		if older := g.sessions[id.client]; older != nil {
-			if stored = older.findResult(id.sequence); stored != nil {
-				break
+			if other := older.findResult(id.sequence); other != nil && (stored == nil || other.deadline > stored.deadline) {
+				stored = other
 			}
 		}
 	}
