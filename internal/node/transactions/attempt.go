@@ -233,7 +233,7 @@ func (a *attempt) sendCommit(partIndex int, phase *pb.TxnPhase, receive func(*pb
 	phase.Kind = pb.TxnPhase_KIND_COMMIT
 	phase.Fingerprint, phase.NormalizedFingerprint = a.getFingerprints()
 	request := &pb.Request{Txn: a.newPhase(partIndex, phase)}
-	finish := func() {}
+	finish := ignoreResponse
 	if partIndex == firstIndex {
 		if request.Generation = a.generation; !a.txn.IsReadOnly() {
 			request.Txn.WriteId, request.Txn.IdempotencyKey = a.txn.WriteId, a.txn.IdempotencyKey
@@ -242,7 +242,7 @@ func (a *attempt) sendCommit(partIndex int, phase *pb.TxnPhase, receive func(*pb
 		request.Txn.WriteId, finish = a.sender.homeSessions.beginCommit(a.txn.WriteId, a.descriptor, a.sender.FindShard(a.descriptor.Home))
 	}
 	a.sendPhase(request, func(response *pb.Response) {
-		finish()
+		finish(response)
 		receive(response)
 	})
 }

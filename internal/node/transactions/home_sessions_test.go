@@ -169,6 +169,29 @@ func TestInvalidCommitInDoubtIsFinalForEveryAttempt(t *testing.T) {
 	}
 }
 
+func TestResumedCoordinatorGetsNoResultOfItsEarlierCommits(t *testing.T) {
+	for _, lostCount := range []int{1, 5} {
+		h, callerCount := newTestHomes(t), uint64(0)
+		runCheckout := func() *pb.Response {
+			txn := h.newCheckout("tickets")
+			callerCount++
+			txn.WriteId.ClientLow = callerCount
+			return h.runTxn(txn)
+		}
+		runCheckout()
+		window := h.service.Coordinator.sender.homeSessions.windows['t']
+		snapshot := *window
+		for range lostCount {
+			runCheckout()
+		}
+		*window = snapshot
+		if resumed := runCheckout(); resumed.Outcome != pb.Outcome_OUTCOME_UNKNOWN {
+			require.EqualValues(t, []int64{int64(callerCount), int64(callerCount)}, resumed.Counters)
+		}
+		require.True(t, isApplied(runCheckout()))
+	}
+}
+
 // A hot counter's shard would otherwise keep a session for every caller, for as long as the longest deadline.
 func TestHomeKeepsOneResultOfManyCallers(t *testing.T) {
 	h := newTestHomes(t)
