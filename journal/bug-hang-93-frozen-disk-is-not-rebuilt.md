@@ -10,7 +10,12 @@ A model tester found it with `fsfreeze`.
 | The node stops reporting | `cluster status` would lose the reason |
 | The report says how long the disk has hung, and repair treats that like silence | It needs a new field, and the grace for nodes that have failed together. Chosen; the others were not built |
 
-**Fix.** From cluster version 4, a report has the age of the log's running sync. Placement counts the node as dead once that reaches `--dead-node-timeout`. Recoveries and upgrades do not, because the node still runs and could resume. When one frozen disk resumes, those that froze with it get the 10 s of grace that silent nodes get, so the end of a stall of shared storage starts no repair. During such a stall, no shard has the live majority that a repair needs.
+**Fix.** From cluster version 4, a report has the age of the log's running sync. Placement counts the node as dead once that reaches `--dead-node-timeout`. Recoveries and upgrades do not, because the node still runs and could resume. When one frozen disk resumes, those that froze with it get the 10 s of grace that silent nodes get, so the end of a stall of shared storage starts no repair.
+
+**Side effects.** A model reviewer saw each once.
+
+- Disks that freeze together reach the timeout up to 1 s apart. With three of five frozen, placement began four moves off the first, and three completed after the thaw. With all five, it began none in four stalls.
+- A frozen node cannot delete its former replicas. After those shards had lost their majority, `shard recover` exited with 5 until the thaw.
 
 **Tests.** `TestReplicaOnFrozenDiskIsRebuilt`, which was the expected failure, and `TestDisksThatResumeTogetherAreSpared`. With `fsfreeze` on real processes and a timeout of 5 s, both shards had left the node at the first look, after 20 s, and no write failed.
 
