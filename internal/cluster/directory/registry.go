@@ -189,10 +189,14 @@ func (r *registry) recordPendingSync(m *member, duration, now time.Duration) {
 
 // getPlacementHealth also counts a node with a frozen disk as dead. Recoveries and upgrades must not: it still runs.
 func (r *registry) getPlacementHealth(m *member, now time.Duration) placement.Health {
-	if m.pendingSyncDuration >= max(r.deadNodeTimeout, liveTimeout) && now >= m.graceUntil {
+	switch health, timeout := r.getHealth(m, now), max(r.deadNodeTimeout, liveTimeout); {
+	case m.pendingSyncDuration >= timeout && now >= m.graceUntil:
 		return placement.Dead
+	case m.pendingSyncDuration > timeout/2 && health == placement.Live: // It must not count toward a repair's majority.
+		return placement.Suspect
+	default:
+		return health
 	}
-	return r.getHealth(m, now)
 }
 
 func (m *member) isLive(now time.Duration) bool {

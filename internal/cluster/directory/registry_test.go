@@ -141,14 +141,15 @@ func TestDisksThatResumeTogetherAreSpared(t *testing.T) {
 	for id := range uint64(3) {
 		r.load(&directorypb.Entry{Node: &pb.Node{Id: id + 1, State: pb.Node_STATE_ACTIVE}}, start)
 	}
-	require.Equal(t, placement.Live, report(1, uint32(DefaultDeadNodeTimeout/time.Second)-1, start))
+	require.Equal(t, placement.Live, report(1, uint32(DefaultDeadNodeTimeout/time.Second)/2, start))
+	require.Equal(t, placement.Suspect, report(1, uint32(DefaultDeadNodeTimeout/time.Second)-1, start))
 	require.Equal(t, placement.Dead, report(1, frozenSeconds, start))
 	require.Equal(t, placement.Dead, report(2, frozenSeconds, start))
 	require.Equal(t, placement.Dead, report(3, 2*frozenSeconds, start))
 	require.Equal(t, placement.Live, r.getHealth(r.find(3), start), "a recovery must know that the node runs")
 
 	require.Equal(t, placement.Live, report(1, 0, start))
-	require.Equal(t, placement.Live, report(2, frozenSeconds, start))
+	require.Equal(t, placement.Suspect, report(2, frozenSeconds, start))
 	require.Equal(t, placement.Dead, report(3, 2*frozenSeconds, start), "its disk froze at another time")
 	require.Equal(t, placement.Dead, report(2, frozenSeconds+10, start+recoveryGrace))
 }
