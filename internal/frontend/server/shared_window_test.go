@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const backloggedPrefix = "backlogged"
@@ -22,6 +24,9 @@ type backloggedNode struct {
 	*fakeNode
 	address   atomic.Value
 	heldBytes atomic.Int64
+	// If writeCost is set, it holds none, and each request takes that much of its only core.
+	writeCost time.Duration
+	core      sync.Mutex
 }
 
 func (n *backloggedNode) ExecuteBatch(requests kv.RequestBatch, responder Responder) {
@@ -29,6 +34,9 @@ func (n *backloggedNode) ExecuteBatch(requests kv.RequestBatch, responder Respon
 }
 
 func (n *backloggedNode) Execute(requests []*pb.Request, responder Responder) {
+	n.core.Lock()
+	defer n.core.Unlock()
+	time.Sleep(time.Duration(len(requests)) * n.writeCost)
 	for _, request := range requests {
 		response := &pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 1}
 		if request.GetRoutes != nil {
@@ -38,7 +46,7 @@ func (n *backloggedNode) Execute(requests []*pb.Request, responder Responder) {
 				route.Shard.Replicas, route.LeaderNodeId, route.Addresses = []*pb.Replica{{NodeId: nodeID}}, nodeID, []string{n.address.Load().(string)}
 				response.Routes = append(response.Routes, route)
 			}
-		} else if bytes.HasPrefix(request.FirstKey(), []byte(backloggedPrefix)) {
+		} else if n.writeCost == 0 && bytes.HasPrefix(request.FirstKey(), []byte(backloggedPrefix)) {
 			n.heldBytes.Add(int64(request.SizeVT()))
 			continue
 		}
@@ -75,4 +83,29 @@ func TestBacklogsOfManyShardsDelayNoOtherRequest(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Greater(t, node.heldBytes.Load(), int64(maxWindowBytes/2))
+}
+
+func TestKnownBugQuietShardWaitsBehindBacklogOnSaturatedCore(t *testing.T) {
+	const backlogCount, maxDelay = 30_000, 50 * time.Millisecond
+	node := &backloggedNode{fakeNode: newFakeNode("quiet"), writeCost: 50 * time.Microsecond}
+	address := startServer(t, node, nil).address
+	node.address.Store(address)
+	busy, err := client.New(t.Context(), client.Config{Endpoints: []string{address}, Timeout: time.Minute, AttemptTimeout: time.Minute})
+	require.NoError(t, err)
+	defer busy.Close()
+
+	var answerCount atomic.Int64
+	for range backlogCount {
+		request := newPut(0, make([]byte, 200))
+		request.Txn.Mutations[0].Key = []byte(backloggedPrefix)
+		busy.Submit(request, time.Minute, func(*pb.Response) { answerCount.Add(1) })
+	}
+	var longestDelay time.Duration
+	for answerCount.Load() < backlogCount {
+		start := time.Now()
+		_, err = busy.Put(t.Context(), "quiet", nil)
+		require.NoError(t, err)
+		longestDelay = max(longestDelay, time.Since(start))
+	}
+	knownbugs.ExpectFailure(t, "LOAD-41", longestDelay > maxDelay, fmt.Sprintf("a put to the quiet shard took %v", longestDelay))
 }

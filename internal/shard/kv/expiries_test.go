@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // executeWatched returns the events of the request's entry.
@@ -79,7 +80,8 @@ func TestOnlyLockFromBeforeExpiryPostponesIt(t *testing.T) {
 	require.Equal(t, []string{"EXPIRE b#1=held"}, s.listLastEvents())
 }
 
-func TestRangeDeleteScansSmallRangeThatIndexCannotAnswer(t *testing.T) {
+// newShardWithoutExpiryIndex has an expired record in the small prefix "a", and one in the large prefix "b".
+func newShardWithoutExpiryIndex(t *testing.T) *testShard {
 	s := newTestShard(t)
 	s.execute(newHold("a#1", time.Second))
 	s.execute(newHold("a#2", time.Hour))
@@ -87,19 +89,30 @@ func TestRangeDeleteScansSmallRangeThatIndexCannotAnswer(t *testing.T) {
 	s.execute(newHold("b#2", time.Second))
 	s.now = s.now.Add(2 * time.Second)
 	s.changeLeader()
-	deletePrefix := func(prefix string) *pb.Response {
-		deleted := keys.Range{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
-		writes := []Write{{
-			PreparedWrite: prepareWrite(&pb.Request{DeleteRange: &pb.DeleteRangeRequest{Start: deleted.Start, End: deleted.End, IdempotencyKey: []byte("once")}}),
-			RangeExpiries: &RangeExpiries{Watched: keys.RangeSet{{}}, Deadline: s.now.Add(time.Second), Deleted: deleted},
-		}}
-		_, _, err := Fetch(s.rows, CachedVersions{}, writes)
-		require.NoError(t, err)
-		_, _, err = FetchWatched(s.rows, CachedVersions{}, keys.RangeSet{{}}, writes)
-		require.NoError(t, err)
-		return s.evaluate(&writes[0])
-	}
-	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, deletePrefix("a").Outcome)
+	return s
+}
+
+func (s *testShard) deleteWatchedPrefix(t *testing.T, prefix string) *pb.Response {
+	deleted := keys.Range{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
+	writes := []Write{{
+		PreparedWrite: prepareWrite(&pb.Request{DeleteRange: &pb.DeleteRangeRequest{Start: deleted.Start, End: deleted.End, IdempotencyKey: []byte("once")}}),
+		RangeExpiries: &RangeExpiries{Watched: keys.RangeSet{{}}, Deadline: s.now.Add(time.Second), Deleted: deleted},
+	}}
+	_, _, err := Fetch(s.rows, CachedVersions{}, writes)
+	require.NoError(t, err)
+	_, _, err = FetchWatched(s.rows, CachedVersions{}, keys.RangeSet{{}}, writes)
+	require.NoError(t, err)
+	return s.evaluate(&writes[0])
+}
+
+func TestRangeDeleteScansSmallRangeThatIndexCannotAnswer(t *testing.T) {
+	s := newShardWithoutExpiryIndex(t)
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.deleteWatchedPrefix(t, "a").Outcome)
 	require.Equal(t, []string{"EXPIRE a#1=held", "DELETE_RANGE a="}, s.listLastEvents())
-	require.Same(t, staleExpiries, deletePrefix("b").Failure)
+	require.Same(t, staleExpiries, s.deleteWatchedPrefix(t, "b").Failure)
+}
+
+func TestKnownBugLargeRangeDeleteWaitsForExpiryIndex(t *testing.T) {
+	response := newShardWithoutExpiryIndex(t).deleteWatchedPrefix(t, "b")
+	knownbugs.ExpectFailure(t, "LOAD-46", response.Outcome != pb.Outcome_OUTCOME_APPLIED, response.Failure.GetMessage())
 }
