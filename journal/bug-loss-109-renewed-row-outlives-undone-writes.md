@@ -31,4 +31,6 @@ A model replaced the renewal with a rule that needs no message to arrive: **a ke
 
 **Tests.** `TestRenewedRangeDeleteStaysUndoneAfterEntryExpires` and `TestRestoredShardLacksResultOfRangeDeleteThatOutlivesEntries` failed without it. The first replaces the test of the renewal, and checks the answers instead of the expiry. `TestRenewedRangeDeleteIsNotUndoneByEarlierRestore` and `TestExpiredUndoneWritesAreJoined` bound the cost.
 
+**On real processes,** five nodes ran with `IdempotencyWindow` patched to 1 minute. The restored shard lost its majority for 3.5 minutes of retries, and then had another prefix restored. The code before this fix replayed the delete as applied while its record existed; with the fix, the retry failed because a restore may have undone it. Each ran once. Two earlier pairs of runs with unpatched programs proved nothing, because their second restore also lay within the deleted range.
+
 **Cost.** A range delete that is repeated for over 19 minutes is rejected after a later restore of its keys, even if the backup had the deletion, and after restores on both sides of its keys. So it is by a cluster that is restored from a backup at that age.
