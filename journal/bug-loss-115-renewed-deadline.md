@@ -12,4 +12,4 @@ A leader that still had the rejection replayed it, although it could expire whil
 
 **Cost.** A second search for each result that is not the newest of its session, and a search of all shared generations for a replay that may have a result there.
 
-**Tests.** `TestResultOfRenewedDeadlineReplacesRejection` and `TestRejectionAnswersNoAttemptWithLaterDeadline`.
+**Tests.** `TestResultOfRenewedDeadlineReplacesRejection` and `TestRejectionAnswersNoAttemptWithLaterDeadline`. The reviewer's script, which had failed in every run, passed in one run of each form.
