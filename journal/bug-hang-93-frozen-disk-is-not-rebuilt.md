@@ -15,7 +15,7 @@ A model tester found it with `fsfreeze`.
 **Side effects.** A model reviewer saw each once.
 
 - Disks that freeze together reach the timeout up to 1 s apart. With three of five frozen, placement began four moves off the first, and three completed after the thaw. With all five, it began none in four stalls. A frozen node is now suspect from half of the timeout, so it counts toward no repair's majority.
-- A frozen node cannot delete its former replicas. After those shards had lost their majority, `shard recover` exited with 5 until the thaw. That node may have the most advanced copy, so the refusal is right; the manual names the way out.
+- A frozen node cannot delete its former replicas. After those shards had lost their majority, `shard recover` exited with 5 until the thaw. That node may have the most advanced copy, so the refusal is right. SIGKILL does not end such a process or close its socket, and the command then says to power the machine off, which we could not try.
 
 **Tests.** `TestReplicaOnFrozenDiskIsRebuilt`, which was the expected failure, and `TestDisksThatResumeTogetherAreSpared`. With `fsfreeze` on real processes and a timeout of 5 s, both shards had left the node at the first look, after 20 s, and no write failed.
 
