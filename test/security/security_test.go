@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/protocol/security"
@@ -87,11 +88,13 @@ func TestRolesOnRunningCluster(t *testing.T) {
 		exitPermissionDenied, "requires role admin")
 	harness.RunOn(t, cluster, "get", "seat").RequireFailure(t, exitUnavailable, "TLS")
 	certs.runAs(t, cluster, "admin", "shard", "split", "2", "--at", "m", "--verify").RequireSuccess(t)
-	var logs []byte
-	for index := range cluster.Endpoints() {
-		logs = append(logs, readFile(t, cluster.LogPath(index))...)
-	}
-	require.Regexp(t, `admin action.*SplitShard.*caller=admin`, string(logs))
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // The logs are written asynchronously.
+		var logs []byte
+		for index := range cluster.Endpoints() {
+			logs = append(logs, readFile(t, cluster.LogPath(index))...)
+		}
+		assert.Regexp(attempt, `admin action.*SplitShard.*caller=admin`, string(logs))
+	}, harness.Timeout, 20*time.Millisecond)
 
 	anonymous := &tls.Config{RootCAs: certs.loadTLS(t, "admin").RootCAs}
 	for path, isPublic := range map[string]bool{
