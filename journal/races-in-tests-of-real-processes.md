@@ -23,6 +23,6 @@
 | `TestNodeStatusNeedsNoAdvertisedAddress` | The node did not describe itself in time |
 | `TestJoinMoveDrainAndRemoveUnderLoad` | A new leader of the system shard had no report of the node, so the drain ended early, and the removal was refused |
 
-`TestTransfersWorkAroundLostShardUntilItsDocumentedRecovery` failed 1 of 150 runs, with stops of up to 250 ms: its import waited for the lost shard. The cause was not found. A guess is that the probe of that shard was rejected as overloaded near its deadline, which counts as served.
+`TestTransfersWorkAroundLostShardUntilItsDocumentedRecovery` showed a third, [TOOL-56](bug-tool-56-late-rejection-hides-outage.md).
 
 **A nearly full disk.** Nine runs failed within three minutes, with cancelled moves and repairs that never began. The first guess was a new commit, but the product had not changed. A build cache had left under a tenth of the file system free, and placement keeps a twentieth in reserve. The free space at those moments was not recorded.

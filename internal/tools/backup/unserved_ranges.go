@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +46,26 @@ func getProbeKey(span keys.Range) string {
 	return cmp.Or(string(span.Start), lowestKey)
 }
 
+// probeOutage reports whether the shard of key answers no read for minOutageDuration. A late rejection
+// needs a second probe, because a node can refuse an attempt near its deadline without asking the shard.
+func probeOutage(ctx context.Context, store Store, key string) (isUnserved bool, err error) {
+	for range 2 {
+		start := time.Now()
+		probeContext, cancel := context.WithTimeout(ctx, minOutageDuration)
+		_, err = store.BatchGet(probeContext, key)
+		cancel()
+		if !isRejected(err, client.ReasonOverloaded) || time.Since(start) < minOutageDuration*9/10 {
+			break
+		}
+	}
+	if isRejected(err, client.ReasonOverloaded, client.ReasonRestoring) {
+		return false, nil
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return true, ctx.Err()
+	}
+	return false, err
+}
+
 // listUnservedRanges returns, in key order, the parts of included whose shards answer no read for minOutageDuration.
 func listUnservedRanges(ctx context.Context, store Store, included keys.RangeSet) (unserved []keys.Range, _ error) {
 	var ranges []keys.Range
@@ -59,16 +80,8 @@ func listUnservedRanges(ctx context.Context, store Store, included keys.RangeSet
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(parallelReadProbeCount)
 	for index, part := range ranges {
-		probes.Go(func() error {
-			probeContext, cancel := context.WithTimeout(ctx, minOutageDuration)
-			defer cancel()
-			_, err := store.BatchGet(probeContext, getProbeKey(part))
-			if isRejected(err, client.ReasonOverloaded, client.ReasonRestoring) {
-				return nil
-			}
-			if isUnserved[index] = errors.Is(err, context.DeadlineExceeded); isUnserved[index] {
-				return ctx.Err()
-			}
+		probes.Go(func() (err error) {
+			isUnserved[index], err = probeOutage(ctx, store, getProbeKey(part))
 			return err
 		})
 	}
