@@ -32,7 +32,7 @@ Of the 262 scripts of listed bugs, 256 passed at once. So did the six of the new
 | `upgrade/rollback-lowers-disk-epoch.sh` | A drain of its set-up failed; its one rerun passed | Probably the shared disk, below |
 | `history/recovery-waits-for-removed-replica.sh` | A move of its set-up failed; its one rerun passed | Probably the same |
 | `overload/overloaded-shard-delays-quiet-shard.sh` | Its set-up failed; it passed all three runs with `HOT_RATE` doubled or tripled | The shard served all 90,000 writes/s, so there was no overload. The limits are unchanged |
-| `fleet/surge-on-busy-cluster.sh` | Not run in this audit | It needs 32 quiet cores |
+| `fleet/surge-on-busy-cluster.sh` | Passed in its one run, at 303d5caf | It needs 32 quiet cores, so it ran afterwards. No request failed, and the worst seconds took 95 and 37 ms |
 
 The scripts of the drain and the move discard the command's error, and the free space was not sampled at that moment. Minutes later it was 11 GB, under placement's reserve of 12.6 GB. On a file system below its reserve, the drain failed in the same way. Below half of it, placement cancelled a move in three of three runs of repeated moves, although 31 runs of the set-up alone passed. With space, 66 moves of 66 and 28 set-ups of 28 succeeded.
 
@@ -49,7 +49,7 @@ Some passes are weaker than they look. Three scripts of recoveries pass because 
 
 ## Not checked
 
-- Scale: the brief's surge, 25 GB shards and 3 TB; separate machines; real power loss, and disks that lie about syncs.
+- Scale: the brief's whole fleet, 25 GB shards and 3 TB; separate machines; real power loss, and disks that lie about syncs.
 - Kubernetes, systemd and AWS themselves. Scripts imitate them, or use a local S3 server.
 - The scrub's schedule, the dashboard, the alert rules, and the revocation and expiry of certificates.
 - No history covers `shard recover`, the TypeScript client, the upgrade from v0.4.0, memory limits, gateways' connection counts or the commands' exit codes. Scripts check single cases of them.
